@@ -93,7 +93,7 @@ def judge_scenario(folder, ignore_waits):
     return folder.name, record.scenario, list(record.txns), violations
 
 
-def print_verdicts(results):
+def print_verdicts(results, ignore_waits):
     print()
     for promise in PROMISES:
         tested = [
@@ -107,6 +107,8 @@ def print_verdicts(results):
             if any(promise.is_broken_by(scenario, v) for v in found)
         ]
         verdict = f"kept in {len(tested)}" if tested else "not run"
+        if ignore_waits and promise.anomalies <= WAITS:
+            verdict = "not judged"
         if broken:
             verdict = f"BROKEN in {len(broken)} of {len(tested)}: {', '.join(broken[:4])}"
         print(f"{promise.id:4} {promise.text:74} {verdict}")
@@ -158,7 +160,7 @@ def main():
     parser.add_argument(
         "--ignore-waits",
         action="store_true",
-        help="for a busy or small machine; a hang still counts",
+        help="for a busy or small machine; a hang, or a wait for the fault's end, still counts",
     )
     options = parser.parse_args()
     if options.recheck:
@@ -181,7 +183,7 @@ def main():
                 (name, seed) for seed in options.seeds for name in dict.fromkeys(options.scenarios)
             ]
             results = list(pool.map(lambda run: run_scenario(options, *run, free_cores), runs))
-    print_verdicts([result for result in results if result])
+    print_verdicts([result for result in results if result], options.ignore_waits)
     return 1 if any(result and result[-1] for result in results) else 2 if None in results else 0
 
 

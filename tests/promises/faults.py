@@ -1,5 +1,6 @@
 """The faults. Each goes in the record with what it excuses."""
 
+import collections
 import contextlib
 import json
 import threading
@@ -7,7 +8,7 @@ import time
 
 import strangers
 from machines import DROP, DROP_CALLS, DROP_LARGE, DROP_SOME, REFUSE_CALLS, Machine, wait_until
-from record import now
+from record import Kept, now
 
 # How long a small request may wait, and the anomaly if it waits longer.
 KILLED, SILENT = (1, "waits-for-a-kill"), (3, "waits-for-silence")
@@ -32,8 +33,9 @@ class Director:
     """Breaks the system. Every method that injects a fault also ends it, and waits until all nodes
     serve."""
 
-    def __init__(self, system, rng, out):
+    def __init__(self, system, rng, out, workloads):
         self.system, self.rng, self.machines = system, rng, system.machines
+        self.workloads, self.txns = workloads, collections.defaultdict(Kept)
         self.events, self.depth, self.backups = open(out / "events.jsonl", "a", buffering=1), 0, []
         self.patterns_hit = set()
 

@@ -12,6 +12,7 @@ from workloads import CONFLICTS
 REFUSALS = "58000", "40003"
 LOST_CONNECTION = "broken", "no-connection"
 REFUSAL_LIMIT = 10
+LOCKS_PASS_AFTER = 10
 STOPPED_AFTER = (
     7  # Seconds after which a request that ends only with the fault counts as stopped by it.
 )
@@ -88,6 +89,8 @@ class Record:
         for name, txns in self.txns.items():
             answers = check_answers(name, [self.after_salvage(t) for t in txns])
             found += [Violation(anomaly, name, detail) for anomaly, detail in answers]
+            lacks = WORKLOADS[name]().untested(txns, self.faults)
+            found += [Violation("untested", name, f"{name} had no {what}") for what in lacks]
             for t in txns:
                 faults = self.during(t)
                 is_excused = is_past_a_setting(name, t, self.settings) or is_within_a_fill(t, txns)
@@ -174,9 +177,17 @@ def judge_error(t, faults):
         return None
     if t.error in (*REFUSALS, "no-connection"):
         return judge_refusal(t, faults)
+    if t.error == "55P03" and t.kind == "turn" and any(loses_locks(t, it) for it in faults):
+        return None
     if t.error in CONFLICTS:
         return judge_conflict(t, faults)
     return "history-lost" if t.error == "72000" and t.kind == "as of" else "needless-error"
+
+
+def loses_locks(t, fault):
+    """Whether its gateway may have been silent for so long that its advisory locks passed on."""
+    is_long = fault["ended"] - fault["began"] > LOCKS_PASS_AFTER
+    return is_long and (fault["outage"] or is_struck(t, fault, ["cut_off", "paused"]))
 
 
 def judge_refusal(t, faults):
@@ -200,6 +211,7 @@ def judge_conflict(t, faults):
     """A writer that nobody contends with may still lose its transaction with its gateway, or with
     both copies."""
     writes = any(text.startswith(("INSERT", "UPDATE")) for _, _, text, *_ in t.statements)
+    writes |= t.kind in ("call", "turn")
     writes |= t.client.startswith(("twin", "rivals")) and t.kind in ("write", "resolve")
     if not writes and t.kind != "rebuild":
         return "reader-conflict"

@@ -33,6 +33,14 @@ DROP_CALLS, REFUSE_CALLS = "tcp dport 7400-7499 drop", "tcp dport 7400-7499 reje
 
 EVERYDAY = "probe append bank batch small load rules sequence catalog"
 
+# A system of another size, on the operator's own machine, for what is restored.
+OTHER_URL = "postgresql://understudy@127.0.0.1:5439/understudy"
+OTHER_TOPOLOGY = """
+name = "restored"
+settings = { worker_memory = "512MiB", gateway_memory = "1GiB" }
+machine = [{ host = "127.0.0.1", directory = ".", councils = 3, gateways = 1, workers = 3 }]
+"""
+
 
 @dataclasses.dataclass(frozen=True)
 class Shape:
@@ -352,6 +360,13 @@ class System:
             lines += [f'rack = "{machine.rack}"'] * bool(machine.rack)
         return "\n".join(lines)
 
+    def describe_another(self):
+        """Gives the directory from which that system can be started."""
+        (directory := self.root / "restored").mkdir()
+        (directory / "machine").write_text("127.0.0.1")
+        (directory / "topology.toml").write_text(OTHER_TOPOLOGY)
+        return directory
+
     def command(self, verb, *arguments, directory=None, prefix=()):
         return self.call([verb, "--dir", directory or self.operator, *arguments], prefix)
 
@@ -385,10 +400,10 @@ class System:
             for cluster in sorted({node["cluster"] for node in workers})
         ]
 
-    def not_serving(self):
+    def not_serving(self, directory=None):
         return [
             node["name"]
-            for node in self.status()
+            for node in self.status(directory)
             if node["state"] != "serving" or node.get("quarantined")
         ]
 

@@ -11,6 +11,7 @@ from collections import Counter
 from pathlib import Path
 
 import judge
+from labels import relabelling
 from promises import PROMISES
 
 
@@ -94,9 +95,27 @@ def move_a_time(txns):
     asked_again(txns)[-1].facts["snapshot"][0][1] += 1
 
 
-def shift_a_restore(seconds):
+def lose_a_member(txns):
+    final(txns).facts["saw"].remove(middle(txns, "read").facts["saw"][0])
+
+
+def lose_a_tag(txns):
+    middle(txns, "pipeline").facts["answers"].pop(1)
+
+
+def keep_old_labels(txns):
+    """The answer is taken for one that came after the next change, which moved a product."""
+
+    def precedes_a_move(t):
+        return relabelling(t.facts["snapshot"][0][1] + 1)[0] == "move"
+
+    for snapshot, *_ in middle(txns, "read", having=precedes_a_move).facts["answers"]:
+        snapshot[0][1] += 1
+
+
+def shift_a_restore(seconds, kind="backup"):
     def plant(txns):
-        facts = middle(txns, "backup").facts
+        facts = middle(txns, kind).facts
         facts["between"] = [time + seconds for time in facts["between"]]
 
     return plant
@@ -249,6 +268,12 @@ PLANTS = [("requests", *plant) for plant in REQUEST_PLANTS] + [
     ("tallies", "P111", "tallies", "a sale gets 40001", refuse_the_first("sale", "40001")),
     ("series", "P112", "append", "a restore lacks a commit", shift_a_restore(5)),
     ("series", "P112", "append", "a restore has a later commit", shift_a_restore(-5)),
+    ("pipelines", "P361", "pipelines", "a basket is lost", lose_a_member),
+    ("pipelines", "P361", "pipelines", "a tag is missing", lose_a_tag),
+    ("labels", "P364", "labels", "a report has old labels", keep_old_labels),
+    ("procedures", "P371", "procedures", "a step is lost", lose_a_member),
+    ("following", "P381", "pipelines", "a backup lacks commits", shift_a_restore(5, "followed")),
+    ("following", "P381", "append", "a backup has later ones", shift_a_restore(-5, "followed")),
     ("healed", "P93", "probe", "a read is refused", refuse_the_first("read", "58000")),
     ("half-healed", "P95", "append", "an append is lost", lose_an_append),
     ("beyond-memory", "P96", "hoard", "a join does not spill", refuse_the_first("join", "53200")),

@@ -379,6 +379,54 @@ PROMISES = [
         "P352",
         "A worker of a shared process fails alone, and a whole process costs no request",
         WRONG | ERRORS | STUCK | {"bystander-restarted", "neighbour-struck", "hang", "crash"},
-        "shared shared-disks shared-storm shared-riot",
+        "shared shared-disks shared-storm shared-riot shared-slow shared-pipelines shared-labels",
     ),
+    Promise(
+        "P353",
+        "`stop` ends one node, and fails no request",
+        WRONG | ERRORS | STUCK | {"command-failed"},
+        "pipelines shared shared-pipelines shared-labels",
+    ),
+    Promise(
+        "P358",
+        "A slow machine costs no answer and no request, and is not evicted",
+        WRONG | ERRORS | STUCK | {"slow-evicted", "hang"},
+        "slow shared-slow",
+    ),
+    Promise("P359", "Its reads go to its peers", {"slow-still-read"}, "slow shared-slow"),
+    Promise(
+        "P360", "A small request ends while the fault lasts", {"waits-for-the-fault"}, "outlasted"
+    ),
+    Promise(
+        "P361",
+        "Statements that are sent ahead act and answer as if sent in turn",
+        WRONG | ERRORS | {"wrong-pipeline"},
+        workloads="pipelines",
+    ),
+    Promise(
+        "P364",
+        "No rollup changes an answer, however its labels change",
+        WRONG | ERRORS | {"view-wrong"},
+        workloads="labels",
+    ),
+    Promise(
+        "P371",
+        "What a call has committed stays, the rest is undone, and none runs twice",
+        WRONG | ERRORS | {"step-skipped"},
+        workloads="procedures",
+    ),
+    Promise("P376", "An advisory lock has one holder", {"turn-twice"}, workloads="procedures"),
+    Promise(
+        "P381",
+        "A second site shows only whole backups, in order, and refuses writes",
+        WRONG | ERRORS | {"follower-goes-back", "follower-written"},
+        "following",
+    ),
+    Promise(
+        "P382",
+        "It keeps following through the faults of both sites",
+        {"follower-stops", "backup-failed"},
+        "following",
+    ),
+    Promise("P383", "`promote` gives the last backup, and writes", {"not-promoted"}, "following"),
 ]

@@ -17,6 +17,7 @@ import time
 import traceback
 
 import psycopg
+import wire
 
 now = time.time
 PATIENCE = 75  # Seconds after which a statement counts as hung.
@@ -69,6 +70,12 @@ class Writer:
 
     def close(self):
         self.file.close()
+
+
+class Kept(list):
+    """Stands in for a `Writer` while another process has the workload's file open."""
+
+    write = list.append
 
 
 def read_transactions(path):
@@ -137,6 +144,10 @@ class Client:
             cursor_factory=psycopg.ClientCursor if self.style == "text" else psycopg.Cursor,
         )
         self.socket, self.last_heard = socket.socket(fileno=os.dup(self.connection.fileno())), now()
+        self.prepared = {}
+        self.connection.add_notice_handler(
+            lambda notice: self.notices.append((now(), notice.message_primary))
+        )
 
     @contextlib.contextmanager
     def _recording(self, text, parameters):
@@ -193,6 +204,15 @@ class Client:
         self.t.expect("wrong-command-tag", self.tag, "COMMIT")
         self.t.expect("wrong-row-count", [it.rowcount for it in cursors], [1] * len(changes))
 
+    def send_ahead(self, way, statements, answers):
+        """Sends them all, in one of `wire.WAYS`, before it reads an answer. `answers` gets each
+        one's tag and rows, up to the first error. The transaction must have no `end` of its own."""
+        self._begin()
+        texts, parameters = zip(*statements, strict=True)
+        with self._recording("; ".join(texts), parameters) as line:
+            line[4], prepared = answers, self.prepared if self.style == "prepared" else None
+            wire.exchange(self.connection.pgconn, way, statements, answers, prepared)
+
     def copy(self, text, lines):
         self._begin()
         with (
@@ -220,7 +240,7 @@ class Client:
         """Runs the body between BEGIN and `self.end`, or as one statement if that is None. An error
         from the database ends the body, and is recorded instead of raised."""
         t = self.t = Txn(kind, self.name, self.gateway, now(), allowed=allowed)
-        self.end, self.hung = end, False
+        self.end, self.hung, self.notices = end, False, []
         try:
             yield t
             if self.end:

@@ -1,6 +1,7 @@
 """Runs one scenario and writes its record. `check.py` starts this in namespaces of its own."""
 
 import concurrent.futures
+import contextlib
 import dataclasses
 import multiprocessing
 import random
@@ -10,16 +11,10 @@ import time
 from pathlib import Path
 
 import scenarios
-from machines import System, wait_until
+from following import Director
+from machines import OTHER_URL, System, wait_until
 from record import Client, Writer, now
-from sharing import Director
 from suite import WORKLOADS
-
-RESTORED = """
-name = "restored"
-settings = { worker_memory = "512MiB", gateway_memory = "1GiB" }
-machine = [{ host = "127.0.0.1", directory = ".", councils = 3, gateways = 1, workers = 3 }]
-"""
 
 
 def drive(name, system, seed, pace, ready, stop):
@@ -67,19 +62,14 @@ def read_all(workload, client, kind, between=None):
 def read_backup(director, names, path, began, ended, *options):
     """Restores it into a system of another size, whose rows then count as a read made during the
     backup."""
-    system, directory = director.system, director.system.root / "restored"
-    directory.mkdir()
-    (directory / "machine").write_text("127.0.0.1")
-    (directory / "topology.toml").write_text(RESTORED)
+    system, directory = director.system, director.system.describe_another()
     for verb, *arguments in ("up", "--detach"), ("restore", "--from", path, *options):
         status, output = system.command(verb, *arguments, directory=directory)
         if status:
             director.flag("backup-failed", f"`{verb}` ended with {status}: {output[-400:]}")
     for name in names:
         writer = Writer(system.out / f"{name}.jsonl.gz")
-        client = Client(
-            writer, ["postgresql://understudy@127.0.0.1:5439/understudy"], "restored", 0
-        )
+        client = Client(writer, [OTHER_URL], "restored", 0)
         read_all(WORKLOADS[name](), client, "backup", [began, ended])
         writer.close()
     system.command("down", directory=directory)
@@ -101,7 +91,7 @@ def main(binary, old, scenario, seed, pace, workers_per_process, out, *names):
         for driver in drivers:
             driver.start()
         ready.wait()
-        director = Director(system, random.Random(f"{scenario}{seed}"), out)
+        director = Director(system, random.Random(f"{scenario}{seed}"), out, names)
         director.note(
             scenario=scenario,
             seed=seed,
@@ -114,6 +104,10 @@ def main(binary, old, scenario, seed, pace, workers_per_process, out, *names):
         for driver in drivers:
             driver.join()
         assert not any(driver.exitcode for driver in drivers), "a workload's process failed"
+        for name, txns in director.txns.items():
+            with contextlib.closing(Writer(out / f"{name}.jsonl.gz")) as writer:
+                for t in txns:
+                    writer.write(t)
         director.run("check", anomaly="copies-differ")
         for backup in director.backups:
             read_backup(director, names, *backup)

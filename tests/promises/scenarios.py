@@ -26,6 +26,26 @@ SHARED = Shape(
 )
 TWIN = Shape(workloads="probe twin")
 SMALL = replace(TWIN, workers=(1, 1, 1), cluster_size=3)
+SLOW = Shape(workloads="probe append bank batch load pipelines")
+WRITERS_FAULTS = (
+    "kill_workers",
+    "kill_gateway",
+    "pause_workers",
+    ("lose_machine", True, True),
+    "cut_off",
+    ("cut_all_power", "is empty"),
+    ("torment", 15),
+)
+READERS_FAULTS = (
+    ("rest", 5, 5),
+    "kill_workers",
+    ("kill_workers", "empty"),
+    "pause_workers",
+    "flip_bits",
+    "cut_off",
+    ("cut_all_power", "is empty"),
+    ("rest", 5, 5),
+)
 SCENARIOS = {
     "calm": scenario(("rest", 20, 20)),
     "workers": scenario(
@@ -362,6 +382,52 @@ SCENARIOS = {
     ),
     "shared-storm": scenario(("storm", 50), shape=replace(SHARED, workloads=TWIN.workloads)),
     "shared-riot": scenario(("torment", 25), ("rest", 4, 4), ("riot", 25), shape=SHARED),
+    "slow": scenario(
+        ("slow_machine", False),
+        ("slow_machine", True),
+        ("slow_machine", None, "peer"),
+        ("slow_machine", None, "itself"),
+        shape=SLOW,
+    ),
+    "shared-slow": scenario(
+        "slow_machine",
+        ("slow_machine", None, "peer"),
+        ("slow_machine", None, "itself"),
+        shape=replace(SHARED, workloads=SLOW.workloads),
+    ),
+    "outlasted": scenario(
+        *[("outlast", it) for it in ("kill", "pause", "leader", "power", "disk", "gateway")],
+        shape=Shape(workloads="probe pipelines"),
+    ),
+    "pipelines": scenario("stop_alone", *WRITERS_FAULTS, shape=Shape(workloads="probe pipelines")),
+    "shared-pipelines": scenario(
+        "stop_one",
+        "kill_process",
+        *WRITERS_FAULTS,
+        shape=replace(SHARED, workloads="probe pipelines"),
+    ),
+    "procedures": scenario(
+        *WRITERS_FAULTS,
+        ("pause_gateway", 14),
+        "kill_gateway",
+        shape=Shape(workloads="probe procedures"),
+    ),
+    "labels": scenario(*READERS_FAULTS, shape=Shape(workloads="probe labels")),
+    "shared-labels": scenario(
+        "stop_one", "kill_process", *READERS_FAULTS, shape=replace(SHARED, workloads="probe labels")
+    ),
+    "following": scenario(
+        "follow",
+        ("while_following", "kill_workers", "empty"),
+        ("while_following", "strike_follower", "worker"),
+        ("while_following", "lose_machine", True),
+        ("while_following", "strike_follower", "everything"),
+        ("while_following", "kill_gateway"),
+        ("while_following", "begin_a_chain"),
+        ("while_following", "strike_follower", "gateway"),
+        "promote",
+        shape=Shape(workloads="probe append small catalog pipelines", pace=0.7),
+    ),
     "lossy-in-turn": scenario(*[("lose_packets", it) for it in (5, 15, 30, 15)], shape=TWIN),
 }
 MIXABLE = (

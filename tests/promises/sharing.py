@@ -34,6 +34,17 @@ class Director(storms.Director):
                 self.system.replace_disk(worker)
             self.system.start(worker)
 
+    def stop_alone(self):
+        """`stop` of workers that have their processes to themselves."""
+        with self.fault("stop workers", workers := self.one_in_each_cluster(), KILLED):
+            for worker in workers:
+                disk = self.system.machine_of(worker).disk
+                status, output = self.system.command("stop", worker, directory=disk)
+                self.expect("command-failed", f"the status of `stop`: {output}", status, 0)
+            self.expect("command-failed", "their processes", self.system.pids(*workers), [])
+            self.rest(1, 4)
+            self.system.start(*workers)
+
     def hang_one_disk(self, calls, stop=False):
         """If it is stopped meanwhile, it can start again only once its disk has answered."""
         worker, neighbours, pids = self._one_and_its_neighbours()

@@ -38,6 +38,10 @@ def as_of(t):
     )
 
 
+def meets_a_fault(t, faults):
+    return any(fault["began"] < t.t1 and t.t0 < fault["relieved"] for fault in faults)
+
+
 def check_lists(txns, final):
     for t in txns:
         t.ops = [
@@ -124,6 +128,10 @@ class Workload:
         rng = random.Random(seed)
         self.files, self.slow_readers, self.pad = files, rng.random() < 0.5, rng.choice((0, 40_000))
 
+    def untested(self, txns, faults):
+        """Yields what the record should have and lacks, so that passing it would prove nothing."""
+        return ()
+
 
 class Probe(Workload):
     """One-row reads and writes that nobody contends for, so that their waits and errors are the
@@ -134,6 +142,9 @@ class Probe(Workload):
     def setup(self, c):
         c.must("CREATE TABLE probe (k int PRIMARY KEY, n bigint)")
         c.must(f"INSERT INTO probe SELECT k, 0 FROM generate_series(0, {self.ROWS - 1}) k")
+        self.locate(c)
+
+    def locate(self, c):
         self.workers = [
             c.must(f"SELECT primary_worker, fallback_worker FROM understudy.locate('probe', {k})")[
                 0
@@ -144,6 +155,9 @@ class Probe(Workload):
     def step(self, c, rng):
         reads = c.number // len(c.urls) == 0
         k = rng.randrange(self.ROWS) if reads else c.number * self.KEYS + rng.randrange(self.KEYS)
+        self.request(c, k, reads)
+
+    def request(self, c, k, reads):
         with c.txn("read" if reads else "write", end=None) as t:
             t.facts["workers"] = self.workers[k]
             if reads:
@@ -152,6 +166,7 @@ class Probe(Workload):
             else:
                 t.facts["wrote"] = [(k, x := fresh())]
                 c.change(1, "UPDATE probe SET n = greatest(n, %s) WHERE k = %s", x, k)
+        return t
 
     def read_all(self, c, t):
         t.facts["saw"] = c.sql("SELECT k, n FROM probe")
