@@ -744,3 +744,39 @@ overload and width had six cores to themselves. Of the other four:
 - Two look for steps in the changelog, which had been moved. They pass since those were put back.
 - The one that flips a bit in a spill file again found that no such file had been read. It passed
   alone, and 19 more such joins on two crowded cores were all struck. The cause is still unknown.
+
+## Since `f17cbbe9`
+
+The list gained P353 to P411. The check gained nine scenarios, for slow machines, pipelined writers,
+rollups whose labels change, procedures and a second site. Their author wrote none of the product.
+
+- **A feature must be seen to happen.** A record fails as `untested` unless scans left the slow
+  machine, both kinds of rollup were used after a product had moved, a call lost its gateway between
+  two commits, and so on. A client cannot see whether pipelined statements were held together, or
+  whether a rollup was a band's, so those two are not asserted.
+- **Which waits can be judged on a busy machine?** No limit in seconds can. P46 has none, but needs
+  a fault of over 7 s, which the scenarios of `scripts/test` seldom have. So `outlasted` keeps each
+  fault until a row of every slice has been read and written, and only a hang fails it. It takes
+  about 40 s, and starts when the first of the other five has ended.
+- **A wrong first try.** A product's "move" drew its new category at random, and so one in four
+  changed nothing. The test that plants old labels found that. A move now always shifts it.
+
+### At `8c5037bc`
+
+An optimised build ran beside compilers, at load averages of 20 to 550. **Waits were ignored.**
+These 33 runs broke nothing:
+
+| seed | scenarios |
+| --- | --- |
+| 1 | `pipelines`, `procedures`, `labels`, `following`, `slow`, `outlasted` |
+| 1, with `--pace 0.3` | `workers`, `shared`, `healed`, `resized`, `series`, `outlasted` |
+| 2 | `shared-labels`, `shared-slow`, `shared-pipelines`, `outlasted`, `procedures` |
+| 15001 | `shared-storm`, `shared-riot`, `shared-disks`, `torment`, `riot`, `tallies`, `requests`, `storm-wide`, `gateways`, `summaries`, `salvage`, `beyond-memory`, `two-down`, `hung-disk`, `resets`, `past` |
+
+Of 714 cases of known bugs, 691 passed. Twenty need the program of `c70c74a5`, which was not at
+hand, and did not run. Three failed:
+
+- One is [the restart beside a dead member](bugs/restart-beside-a-dead-member.md), which is open.
+- One expects `restore` to exit 0 for rows that break a key. It now exits 3, as the changelog says.
+- A read by key beside 1,500 tills and 30 analysts took 1.04 s, where 1 s is allowed. The load
+  average was then between 110 and 540.
