@@ -24,10 +24,29 @@ impl Division {
     pub const ONE_FOR_EACH_PROCESS: Division = Division::ByProcess { most_tasks: 0 };
 }
 
+/// The workers that have the same place may share a task.
 #[derive(PartialEq, Eq, Hash)]
-enum Place {
+pub(super) enum Place {
     Process(ProcessId),
+    /// They are kept from the others in their process, but not from each other. When every process
+    /// is overloaded all workers are suspect, and a task for each would multiply the load.
+    SuspectsIn(ProcessId),
     Alone(WorkerId),
+}
+
+impl Place {
+    /// That of a worker which has so many `failures` in the query.
+    pub fn of(
+        worker: WorkerId,
+        process: Option<ProcessId>,
+        (failures, is_suspect): (usize, bool),
+    ) -> Place {
+        match process.filter(|_| failures == 0) {
+            Some(process) if is_suspect => Place::SuspectsIn(process),
+            Some(process) => Place::Process(process),
+            None => Place::Alone(worker),
+        }
+    }
 }
 
 /// The slices that fall to one place.
@@ -38,11 +57,10 @@ struct Share {
     workers: Vec<(WorkerId, usize)>,
 }
 
-/// Tasks in order of their workers. Each goes to the worker of its first slice. A worker has tasks
-/// to itself unless `process_of` gives a process for it.
+/// Tasks in order of their workers. Each goes to the worker of its first slice.
 pub(super) fn divide(
     chosen: impl Iterator<Item = (WorkerId, (SliceId, Epoch))>,
-    process_of: impl Fn(WorkerId) -> Option<ProcessId>,
+    place_of: impl Fn(WorkerId) -> Place,
     most_tasks: usize,
 ) -> Vec<Assignment> {
     let (mut places, mut shares) = (HashMap::new(), Vec::<Share>::new());
@@ -50,10 +68,7 @@ pub(super) fn divide(
     for (worker, slice) in chosen {
         let nth = match latest {
             Some((same, nth)) if same == worker => nth,
-            _ => {
-                let place = process_of(worker).map_or(Place::Alone(worker), Place::Process);
-                *places.entry(place).or_insert(shares.len())
-            }
+            _ => *places.entry(place_of(worker)).or_insert(shares.len()),
         };
         latest = Some((worker, nth));
         shares.extend((nth == shares.len()).then(Share::default));
@@ -83,11 +98,12 @@ mod tests {
     use super::*;
 
     /// Among 3,200 workers in clusters of four, with sixteen in each process.
-    fn tasks(most_tasks: usize, alone: Option<WorkerId>) -> Vec<Assignment> {
+    fn tasks(most_tasks: usize, standing: impl Fn(WorkerId) -> (usize, bool)) -> Vec<Assignment> {
         let layout = Layout::even(3200, 4).unwrap();
         let process = |WorkerId(number)| ProcessId(u64::from(number / 64 * 4 + number % 4));
         let chosen = layout.slices().iter().map(|it| (it.primary, (it.id, Epoch::default())));
-        let tasks = divide(chosen, |it| (Some(it) != alone).then(|| process(it)), most_tasks);
+        let place = |it| Place::of(it, Some(process(it)), standing(it));
+        let tasks = divide(chosen, place, most_tasks);
         let mut covered = Vec::new();
         for (worker, slices) in &tasks {
             assert_eq!(layout.slice(slices[0].0).primary, *worker);
@@ -103,13 +119,23 @@ mod tests {
 
     #[test]
     fn tasks_follow_the_processes_and_cover_each_slice_once() {
-        let counts = [0, 200, 399, 400, 600, 3200, 9600].map(|most| tasks(most, None).len());
+        let counts =
+            [0, 200, 399, 400, 600, 3200, 9600].map(|most| tasks(most, |_| (0, false)).len());
         assert_eq!(counts, [200, 200, 200, 400, 600, 3200, 3200]);
     }
 
     #[test]
     fn a_worker_that_is_set_apart_has_only_its_own_slices() {
-        let tasks = tasks(0, Some(WorkerId(0)));
-        assert_eq!((tasks.len(), tasks[0].0, tasks[0].1.len()), (201, WorkerId(0), 3));
+        for standing in [(1, false), (0, true)] {
+            let tasks = tasks(0, |it| if it == WorkerId(0) { standing } else { (0, false) });
+            assert_eq!((tasks.len(), tasks[0].0, tasks[0].1.len()), (201, WorkerId(0), 3));
+        }
+    }
+
+    #[test]
+    fn however_many_are_suspect_a_process_has_at_most_two_tasks() {
+        assert_eq!(tasks(0, |_| (0, true)).len(), 200);
+        assert_eq!(tasks(0, |WorkerId(it)| (0, it % 8 < 4)).len(), 400);
+        assert_eq!(tasks(0, |WorkerId(it)| (usize::from(it < 64), true)).len(), 196 + 64);
     }
 }

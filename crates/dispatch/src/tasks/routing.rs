@@ -11,7 +11,7 @@ use understudy_placement::{Map, Roles, SliceId, WorkerId};
 use understudy_transaction::TransactionError;
 use understudy_values::SqlState;
 
-use super::division::{Assignment, Division, divide};
+use super::division::{Assignment, Division, Place, divide};
 use crate::failure::Failure;
 use crate::memory::MemoryMode;
 use crate::node::Node;
@@ -74,9 +74,9 @@ impl RetryState {
     /// suspect, then one that is [much faster](understudy_host::Speeds), then the acting primary,
     /// whose cache is warm.
     ///
-    /// A worker that has failed or is suspect keeps a task to itself, where it can hold up no
-    /// other's. Tasks for single workers may be writes, which would gain nothing by avoiding a
-    /// slow machine.
+    /// A worker that has failed keeps a task to itself, where it can hold up no other's. One that
+    /// is suspect shares a task only with other suspects. Tasks for single workers may be writes,
+    /// which would gain nothing by avoiding a slow machine.
     pub fn choose_copies<'r>(
         &self,
         node: &Node,
@@ -111,12 +111,13 @@ impl RetryState {
             let standby = roles.standby.map(|it| it.worker);
             (standby.filter(is_better).unwrap_or(acting), (slice, roles.epoch))
         };
-        let shared_process = |worker| {
-            let may_share = division != Division::ByWorker;
-            let is_sound = may_share && self.routing_cost(node, worker) == (0, false);
-            is_sound.then(|| node.peers.process_of(worker)).flatten()
+        let place_of = |worker| match division {
+            Division::ByWorker => Place::Alone(worker),
+            Division::ByProcess { .. } => {
+                Place::of(worker, node.peers.process_of(worker), self.routing_cost(node, worker))
+            }
         };
-        divide(slices.map(choose), shared_process, most_tasks)
+        divide(slices.map(choose), place_of, most_tasks)
     }
 
     pub fn divide(

@@ -11,10 +11,11 @@
 //! failed. Among several machines a task straggles much sooner, since its other copies have other
 //! cores, and several of them share its work.
 //!
-//! There a hedge must not feed on itself. Peers that are all overloaded would each be given the
-//! others' work as well, and would stay late after the cause had gone. So unless a worker is
-//! suspect, its task is hedged only to processes that have done their own part of the job. Until
-//! it is eight times as late as the others, few of its earlier hedges may have been in vain.
+//! There, and among shared processes, a hedge must not feed on itself. Peers that are all
+//! overloaded would each be given the others' work as well, and would stay late after the cause had
+//! gone. So unless a worker is suspect, its task is hedged only to processes that have done their
+//! own part of the job. Among several machines, until it is eight times as late as the others, few
+//! of its earlier hedges may have been in vain.
 //!
 //! A probe costs about as much as a short task, so probing every worker of a slow system would make
 //! it slower still. None is sent while answers are still pouring in, nor to a worker that has
@@ -415,9 +416,9 @@ impl<W: Work> Scatter<W> {
         // Most tasks have answered by now, and so cost only this one timer.
         sleep(MIN_LATENESS).await;
         let hedge = |has_ignored_probe: bool| {
-            // On a real network a busy worker often leaves a probe for some milliseconds.
+            let are_often_late = node.peers.are_often_late();
             let is_silent =
-                if self.is_apart { node.peers.is_suspect(worker) } else { has_ignored_probe };
+                if are_often_late { node.peers.is_suspect(worker) } else { has_ignored_probe };
             // A process that hangs may still answer probes.
             let is_overdue =
                 self.usual.get().is_some_and(|&it| sent.elapsed() >= overdue_after(it));
@@ -427,11 +428,11 @@ impl<W: Work> Scatter<W> {
             }
             let mut avoiding = retry_state.clone();
             avoiding.avoid(worker);
-            for neighbour in self.neighbours(worker, slices) {
-                avoiding.avoid(neighbour);
-                if is_silent {
-                    node.peers.doubt(neighbour);
-                }
+            let neighbours = self.neighbours(worker, slices);
+            neighbours.iter().for_each(|&it| avoiding.avoid(it));
+            let doubt_neighbours = || neighbours.iter().for_each(|&it| node.peers.doubt(it));
+            if is_silent {
+                doubt_neighbours();
             }
             if is_aggregator && is_silent {
                 node.peers.probe_machine_of(worker).into_iter().for_each(|it| avoiding.avoid(it));
@@ -443,13 +444,18 @@ impl<W: Work> Scatter<W> {
                 let has_no_time =
                     || self.is_behind(other) || (!is_overdue && node.speeds().is_slow(other));
                 let is_busy = || node.peers.is_suspect(other) || (!is_silent && has_no_time());
-                is_its(&worker) || late.iter().any(is_its) || (self.is_apart && is_busy())
+                is_its(&worker) || late.iter().any(is_its) || (are_often_late && is_busy())
             };
             let helps = !elsewhere.iter().any(|request| is_late(request.assignment.0));
             if !(helps && node.hedge_budget.spend(elsewhere.len())) {
                 return None;
             }
-            racer.inspect(|&process| node.peers.laggards.note_hedge(process));
+            match racer {
+                Some(process) => node.peers.laggards.note_hedge(process),
+                // With no record of its races, a paused process is avoided only as its workers are.
+                None if has_ignored_probe && !self.is_apart => doubt_neighbours(),
+                None => {}
+            }
             Some((elsewhere, avoiding))
         };
         // An aggregator hedges the stragglers of its own group.

@@ -35,9 +35,9 @@ const PROBE_INTERVAL_PER_PROCESS: Duration = Duration::from_micros(400);
 /// Those whose turns come first may have had their answers already.
 const MAX_WAIT_FOR_TURN: Duration = Duration::from_millis(1400);
 const SUSPECT_AFTER: Duration = Duration::from_millis(10);
-/// Among several machines a busy one is often later than that. Its slices must not then go back and
+/// If workers are [often later](Peers::are_often_late) than that, their slices must not go back and
 /// forth, a few at a time, to copies that are as busy and have colder caches.
-const SUSPECT_APART_AFTER: Duration = Duration::from_millis(150);
+const SUSPECT_IF_OFTEN_LATE_AFTER: Duration = Duration::from_millis(150);
 const JUDGED_EVERY: Duration = Duration::from_millis(300);
 /// Among thousands of processes one is always late, and losing it may cost the work of all.
 const TIMEOUT_PER_PROCESS: Duration = Duration::from_millis(4);
@@ -320,9 +320,15 @@ impl Peers {
         timeout_at(sent + limit, self.probe(worker, self.grace()).wait_for(|_| false)).await.is_ok()
     }
 
+    /// Whether a worker that is only busy may leave a probe for some milliseconds. It may on a real
+    /// network, and in a process whose threads carry the queries of many workers.
+    pub fn are_often_late(&self) -> bool {
+        !self.machines().is_single() || self.processes() < self.council.map().layout.worker_count()
+    }
+
     /// For how long a probe may go unanswered before its worker is suspect.
     fn grace(&self) -> Duration {
-        if self.machines().is_single() { SUSPECT_AFTER } else { SUSPECT_APART_AFTER }
+        if self.are_often_late() { SUSPECT_IF_OFTEN_LATE_AFTER } else { SUSPECT_AFTER }
     }
 
     fn has_answered_within(&self, worker: WorkerId, period: Duration) -> bool {
