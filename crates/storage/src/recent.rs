@@ -27,6 +27,8 @@ use crate::zone_map::ZoneMap;
 
 const TAIL_ROWS: usize = 64;
 const MAX_CHUNK_ROWS: usize = 8 << 10;
+/// Making a tail's arrays takes about as long as this many searches of its rows.
+const SEARCHES_TO_EARN_ARRAYS: usize = 3;
 
 /// A row whose values have been checked against its columns.
 pub(crate) type SharedRow = Arc<[Value]>;
@@ -38,6 +40,8 @@ pub(crate) struct Run {
     pub tail_columns: Arc<[Column]>,
     /// Those of the tail's columns of fixed width that have been read since it last changed.
     tail_arrays: OnceLock<Box<[OnceLock<ArrayRef>]>>,
+    /// One is set by each search of the tail's rows since then.
+    tail_searches: [OnceLock<()>; SEARCHES_TO_EARN_ARRAYS],
     pub rows: u32,
     pub decoded_bytes: usize,
 }
@@ -68,7 +72,7 @@ impl Run {
             self.tail_columns = columns.into();
         }
         self.tail.extend_from_slice(rows);
-        self.tail_arrays.take();
+        (self.tail_arrays, self.tail_searches) = Default::default();
         self.rows += rows.len() as u32;
         self.decoded_bytes += rows.iter().map(|row| row_bytes(row)).sum::<usize>();
         if self.tail.len() >= TAIL_ROWS {
@@ -89,7 +93,7 @@ impl Run {
     }
 
     pub fn tail_array(&self, index: usize) -> ArrayRef {
-        if matches!(self.tail_columns[index].column_type, ColumnType::Text | ColumnType::Bytes) {
+        if !self.keeps_tail_array(index) {
             return self.new_tail_array(index);
         }
         // They outlive the statement that asks, which must not be charged for them.
@@ -101,8 +105,20 @@ impl Run {
         })
     }
 
-    pub fn has_tail_array(&self, index: usize) -> bool {
-        self.tail_arrays.get().is_some_and(|arrays| arrays[index].get().is_some())
+    fn keeps_tail_array(&self, index: usize) -> bool {
+        !matches!(self.tail_columns[index].column_type, ColumnType::Text | ColumnType::Bytes)
+    }
+
+    pub fn kept_tail_array(&self, index: usize) -> Option<&ArrayRef> {
+        self.tail_arrays.get()?[index].get()
+    }
+
+    /// Notes a search of these columns of the tail, and says whether to make it in their arrays.
+    /// Each row is a miss of the processor's cache, so a tail that seldom changes earns them.
+    pub fn searches_tail_arrays(&self, mut columns: impl Iterator<Item = usize> + Clone) -> bool {
+        columns.clone().all(|index| self.kept_tail_array(index).is_some())
+            || (self.tail_searches.iter().all(|search| search.set(()).is_err())
+                && columns.all(|index| self.keeps_tail_array(index)))
     }
 
     fn new_tail_array(&self, index: usize) -> ArrayRef {
@@ -126,7 +142,7 @@ impl Run {
             last_hashed: Mutex::default(),
         };
         self.tail.clear();
-        self.tail_arrays.take();
+        (self.tail_arrays, self.tail_searches) = Default::default();
         while let Some(earlier) = self.chunks.pop_if(|earlier| earlier.should_absorb(&chunk)) {
             chunk = earlier.followed_by(&chunk);
         }

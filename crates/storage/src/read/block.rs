@@ -4,6 +4,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use arrow::array::ArrayRef;
 use understudy_rows::{Column, Test, Value};
 
 use super::excerpt::Excerpt;
@@ -147,6 +148,12 @@ impl Blocks {
 }
 
 impl<'a> Block<'a> {
+    /// All of a run's, in order.
+    pub fn of_run(run: &'a Run) -> impl Iterator<Item = Block<'a>> {
+        let tail = (!run.tail.is_empty()).then_some(Block::Tail(run));
+        run.chunks.iter().map(|chunk| Block::Chunk(chunk)).chain(tail)
+    }
+
     pub fn positions(self) -> Range<u32> {
         let (start, rows) = match self {
             Block::Stored { segment, number, .. } => {
@@ -206,6 +213,15 @@ impl<'a> Block<'a> {
             Block::Excerpted { segment, .. } => &segment.zone_maps[index],
             Block::Chunk(chunk) => &chunk.zone_maps[index],
             Block::Tail(_) => &UNKNOWN,
+        }
+    }
+
+    /// A column of recent rows, if it is an array already.
+    pub fn array(self, index: usize) -> Option<&'a ArrayRef> {
+        match self {
+            Block::Chunk(chunk) => Some(&chunk.arrays[index]),
+            Block::Tail(run) => run.kept_tail_array(index),
+            Block::Stored { .. } | Block::Excerpted { .. } => None,
         }
     }
 

@@ -11,15 +11,16 @@
 use std::sync::{Arc, LazyLock};
 
 use arrow::array::ArrayRef;
-use roaring::RoaringBitmap;
 use understudy_budget::free_memory_bytes;
 use understudy_rows::{Column, ColumnId, Filter};
 
-use super::scan::Cursor;
+use super::block::Block;
 use super::window::{Contents, Window};
 use super::{PartView, ScanPlan, TableView, Visible};
 use crate::column::missing_values;
 use crate::encoding::{StoredColumn, gather};
+use crate::part::Body;
+use crate::recent::Run;
 use crate::store::Decoded;
 use crate::subjects::Subject;
 use crate::{Result, StorageError};
@@ -39,7 +40,7 @@ const USUAL_ROWS: usize = 256;
 /// One read makes no more, so that it stays short.
 const MAX_NEW_WINDOWS: usize = 12;
 
-static NOTHING: LazyLock<Arc<RoaringBitmap>> = LazyLock::new(Arc::default);
+static EVERY_VERSION: LazyLock<Visible> = LazyLock::new(|| Visible::AllBut(Arc::default()));
 
 /// What is left for some reads that share their bounds.
 #[derive(Clone, Copy, Debug)]
@@ -178,37 +179,62 @@ impl Found<'_> {
     }
 
     fn add_part(&mut self, query: &ScanPlan, part: &PartView) -> Result<Option<()>> {
-        // A run has the latest commits to undo, and seldom a row that passes.
-        let looks_later = part.part().segment().is_none() && !part.is_far_behind();
-        let cursor = match looks_later {
-            true => Some(Cursor::new(query, part.part(), Visible::AllBut(NOTHING.clone()))?),
-            false => query.open(part)?,
-        };
-        let (Some(mut cursor), mut seen) = (cursor, None) else { return Ok(Some(())) };
+        if let Body::Recent(run) = &part.part().body
+            && !part.is_far_behind()
+        {
+            return self.add_run(query, part, run);
+        }
+        let Some(mut cursor) = query.open(part)? else { return Ok(Some(())) };
         while let Some((block, visible)) = cursor.next_block() {
-            let Some((rows, open)) = query.search(block, visible)? else { continue };
-            let tests = TESTS_PER_VISIT * block.visits() + rows.len() * open.len();
-            let Some(()) = spend(&mut self.allowance.tests, tests) else { return Ok(None) };
-            let Some(chosen) = query.test(block, visible, rows, open)? else { continue };
-            let mut rows = chosen.rows().to_vec();
-            if looks_later {
+            let Some(()) = self.add_block(query, block, visible, |_| Ok(()))? else {
+                return Ok(None);
+            };
+        }
+        Ok(Some(()))
+    }
+
+    /// A run has the latest commits to undo, and seldom a row that passes. So what the reader sees
+    /// of it is worked out only once one has.
+    fn add_run(&mut self, query: &ScanPlan, part: &PartView, run: &Run) -> Result<Option<()>> {
+        let mut seen = None;
+        for block in Block::of_run(run) {
+            let keep_visible = |rows: &mut Vec<u32>| {
                 let seen = match &mut seen {
                     Some(seen) => seen,
                     None => seen.insert(part.visible(part.positions.clone(), None)?),
                 };
                 let start = block.positions().start;
-                seen.retain(&mut rows, |row| start + row);
-            }
-            let array = |_, column: &Column| match block.index_of(column) {
-                Some(index) => query.column(block, index),
-                None => {
-                    let values = missing_values(column, block.positions().len())?;
-                    Ok(Arc::new(StoredColumn::plain(column.column_type, values)))
-                }
+                seen.retain(rows, |row| start + row);
+                Ok(())
             };
-            let Some(()) = self.take(&rows, array)? else { return Ok(None) };
+            let Some(()) = self.add_block(query, block, &EVERY_VERSION, keep_visible)? else {
+                return Ok(None);
+            };
         }
         Ok(Some(()))
+    }
+
+    /// Adds those of its `visible` rows that pass, and that `narrow` then leaves.
+    fn add_block(
+        &mut self,
+        query: &ScanPlan,
+        block: Block<'_>,
+        visible: &Visible,
+        narrow: impl FnOnce(&mut Vec<u32>) -> Result<()>,
+    ) -> Result<Option<()>> {
+        let Some((rows, open)) = query.search(block, visible)? else { return Ok(Some(())) };
+        let tests = TESTS_PER_VISIT * block.visits() + rows.len() * open.len();
+        let Some(()) = spend(&mut self.allowance.tests, tests) else { return Ok(None) };
+        let Some(chosen) = query.test(block, visible, rows, open)? else { return Ok(Some(())) };
+        let mut rows = chosen.rows().to_vec();
+        narrow(&mut rows)?;
+        self.take(&rows, |_, column| match block.index_of(column) {
+            Some(index) => query.column(block, index),
+            None => {
+                let values = missing_values(column, block.positions().len())?;
+                Ok(Arc::new(StoredColumn::plain(column.column_type, values)))
+            }
+        })
     }
 
     /// Adds some rows of one block, whose `array` is asked for by its place in the projection.

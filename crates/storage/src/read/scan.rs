@@ -27,7 +27,7 @@ use super::excerpt::Excerpt;
 use super::view::Scope;
 use super::zone::Of;
 use super::{Chosen, Visible, Zone};
-use super::{PartView, stored};
+use super::{PartView, select, stored};
 use crate::column::missing_values;
 use crate::encoding::StoredColumn;
 use crate::key::{self, Keys};
@@ -373,7 +373,7 @@ impl ScanPlan {
         }
         // Most tails have no row for a selective scan, and their arrays would have to be built.
         if let Block::Tail(run) = block
-            && !undecided.iter().all(|&(at, _)| run.has_tail_array(at))
+            && !run.searches_tail_arrays(undecided.iter().map(|&(at, _)| at))
             && !run.tail.iter().any(|row| undecided.iter().all(|&(at, test)| test.passes(&row[at])))
         {
             return Ok(None);
@@ -402,7 +402,10 @@ impl ScanPlan {
             if passing.as_ref().is_some_and(|passing| passing.count_set_bits() == 0) {
                 return Ok(None);
             }
-            let passed = stored::passing(&*self.column(block, index)?, rows.clone(), test)?;
+            let passed = match block.array(index) {
+                Some(array) => select::passing_within(array, rows.clone(), test),
+                None => stored::passing(&*self.column(block, index)?, rows.clone(), test)?,
+            };
             passing = Some(match passing {
                 Some(passing) => &passing & &passed,
                 None => passed,
