@@ -1,6 +1,7 @@
 //! Reading stored tables, and computing on their blocks before they are decoded.
 
 mod arithmetic;
+mod at_once;
 pub(super) mod best;
 mod choices;
 pub(super) mod labelling;

@@ -13,7 +13,6 @@ use datafusion::arrow::datatypes::SchemaRef;
 use datafusion::common::Result;
 use datafusion::execution::TaskContext;
 use futures::FutureExt;
-use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 use understudy_dispatch::{Batches, Failure, PriorityPool};
 use understudy_placement::{Epoch, SliceId};
@@ -21,6 +20,7 @@ use understudy_rows::{ColumnId, ColumnType, Condition, Filter, TableShape, Test,
 use understudy_storage::{PartView, TableView};
 use understudy_transaction::ReadView;
 
+use super::at_once::try_join_mostly_ready;
 use super::source::Source;
 use crate::physical::Holders;
 use crate::physical::{Operation, Plan, RollupAccess, RunningTask, ViewGroups};
@@ -109,7 +109,7 @@ impl Scan {
             let opening = worker.open_view(slice, epoch, view.clone(), table, &self.filter);
             opening.map(move |outcome| holders.opened(slice, outcome))
         };
-        try_join_all(slices.iter().map(open)).await
+        try_join_mostly_ready(slices.iter().map(open)).await
     }
 
     /// A view of each of the task's slices.
