@@ -102,6 +102,7 @@ the chosen option was built, so that no measurement decided it.
 | [Can one exchange serve every size?](one-exchange.md) | The library's stages, with relays, and spooled after two failures | At most 1,024 streams between the sides of a small shuffle, instead of 144,000 | Relays and spooling do; the next row replaces the library |
 | [Can a shuffle cost the same among many workers?](exchanges-between-machines.md) | Our own stages, whose relays pass parcels between machines undecoded | 10 million rows among 128 workers: 3.3 s of processor, against 11.9 | Yes |
 | [Where does the wide day's processor time go?](wide-day.md) | Lookups on stored blocks, and fewer probes | Three reports that join products took two fifths of the queries' time | Only the lookups' gain is measured |
+| [Why did the wide day collapse?](suspect-processes.md) | Suspects share a task, and shared processes may be 150 ms late | After a stall at half its rates, a dashboard p99 of 0.2 to 0.5 s, against 2.8 to 6.0 | Yes |
 | [What does a gateway do with thousands of connections to open?](thousands-of-connections.md) | It opens them all at once, unpaced | 12 s for 3,200 nodes on one core, with pacing or without | Yes |
 | [How do joins avoid moving rows that they will drop?](runtime-filters.md) | Runtime filters, with other rewrites | TPC-H's geometric mean: 1.37 processor seconds before, 0.89 after | Yes |
 | [How do joins on `OR` or ranges, skewed joins and distinct counts scale?](joins-and-distinct-counts.md) | Indexes from the condition; spread keys; a grouping for each count | Quadratic or `53200` before | Yes |
