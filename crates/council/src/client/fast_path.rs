@@ -5,13 +5,15 @@
 //! proof is the same: a majority accepted that vote at some time after the client began to ask.
 //!
 //! If that is slow, the ordinary way is taken beside it. A follower that answers well after the
-//! leader is passed over the next time.
+//! leader is passed over the next time. Where rounds are long, all the followers are asked, and the
+//! first to answer will do.
 
 use std::pin::pin;
 use std::time::Duration;
 
-use futures::FutureExt;
-use futures::future::{try_join, try_join_all};
+use futures::future::try_join;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
 use understudy_host::{Host, Service, codec, probe};
@@ -28,6 +30,8 @@ const MIN_TIMEOUT: Duration = Duration::from_millis(50);
 const MAX_TIMEOUT: Duration = Duration::from_millis(300);
 /// A follower that answers so much later than the leader is short of processor time, or far away.
 const MAX_LAG: Duration = Duration::from_millis(5);
+/// To a leader on another machine. Such rounds vary by more than a further message costs.
+const LONG_ROUND: Duration = Duration::from_millis(1);
 /// How long the ordinary way is taken after a failure.
 const BACKOFF: Duration = Duration::from_secs(1);
 
@@ -43,6 +47,7 @@ struct State {
     timeout: Duration,
     /// Decides which of the leader's followers are asked. It moves on with each failure.
     rotation: u32,
+    are_rounds_long: bool,
 }
 
 impl FastPath {
@@ -52,6 +57,7 @@ impl FastPath {
             disabled_until: Instant::now(),
             timeout: MIN_TIMEOUT,
             rotation: host.random() as u16 as u32,
+            are_rounds_long: false,
         };
         FastPath { host: host.clone(), members, state: Mutex::new(state) }
     }
@@ -78,7 +84,9 @@ impl FastPath {
         }
         probe!("council: the fast path to timestamps fails");
         let (disabled_until, rotation) = (Instant::now() + BACKOFF, rotation + 1);
-        *self.state.lock() = State { vote: None, disabled_until, timeout: MIN_TIMEOUT, rotation };
+        let (timeout, are_rounds_long) = (MIN_TIMEOUT, false);
+        *self.state.lock() =
+            State { vote: None, disabled_until, timeout, rotation, are_rounds_long };
         tokio::select! {
             biased;
             // The delay was not the fast path's own, then.
@@ -102,11 +110,22 @@ impl FastPath {
         let follower = |nth| (leader + 1 + (rotation + nth) % (self.members - 1)) % self.members;
         let witness = seen.witness();
         let stamps = self.ask(leader, &Request::Timestamps { under: vote, wanted, witness });
-        let confirms = (0..self.members / 2)
-            .map(|nth| self.ask(follower(nth), &Request::ConfirmLeader(vote, seats)));
+        let needed = self.members / 2;
+        let asked = if self.state.lock().are_rounds_long { self.members - 1 } else { needed };
+        let confirm = |nth| self.ask(follower(nth), &Request::ConfirmLeader(vote, seats));
+        let mut confirms = FuturesUnordered::from_iter((0..asked).map(confirm));
+        let majority = async move {
+            let mut confirmed = 0;
+            while confirmed < needed {
+                confirmed += u32::from(confirms.next().await.ok_or(())?.is_ok());
+            }
+            Ok(())
+        };
         let stamps = stamps.map(|reply| reply.map(|reply| (reply, Instant::now())));
-        let ((reply, answered), _) = try_join(stamps, try_join_all(confirms)).await.ok()?;
+        let ((reply, answered), ()) = try_join(stamps, majority).await.ok()?;
         let mut state = self.state.lock();
+        state.are_rounds_long =
+            answered - began >= LONG_ROUND && self.host.is_remote(CouncilId(leader).into());
         state.timeout = (2 * began.elapsed()).clamp(MIN_TIMEOUT, MAX_TIMEOUT);
         if answered.elapsed() > MAX_LAG {
             state.rotation = rotation + 1;

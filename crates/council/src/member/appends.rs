@@ -153,9 +153,11 @@ impl Session<'_> {
             }
             Ok(Appended::Matching(last)) if oldest.last.is_some() => {
                 appends.acknowledged = Some((oldest.vote, last));
-                appends.is_quick = oldest.sent.elapsed() < MAX_OVERLAPPED;
+                let took = oldest.sent.elapsed();
+                appends.is_quick = took < MAX_OVERLAPPED;
+                let round = appends.sender.host.is_remote(appends.follower.into()).then_some(took);
                 // A leader with a slow disk commits without it, and so needs one follower more.
-                appends.is_spare = appends.by_all.lock().is_spare(appends.follower, last)
+                appends.is_spare = appends.by_all.lock().is_spare(appends.follower, last, round)
                     && !appends.sender.store.is_behind();
             }
             _ => {}

@@ -4,6 +4,7 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
+use understudy_host::MachineId;
 use understudy_host::simulated::DiskFaults;
 use understudy_placement::{CouncilId, GatewayId};
 
@@ -138,6 +139,38 @@ fn a_follower_that_no_majority_needs_takes_its_entries_in_batches() {
             take(slow, 80);
             let (_, without_one) = write_entries().await;
             assert!(without_one < usual * 3 / 2, "{without_one:?} against {usual:?}");
+        });
+    }
+}
+
+#[test]
+fn where_rounds_are_long_a_follower_that_pauses_delays_nothing() {
+    for (seed, rank) in (0..10).flat_map(|seed| [(seed, 1), (seed, 2)]) {
+        simulate(seed, 3, |system| async move {
+            let (gateway, _) = system.gateway(0).await;
+            // A client that first reached the leader through a follower keeps that way for a while.
+            sleep(seconds(4)).await;
+            let ranks = system.ranks::<3>().await;
+            system.world.set_latency_ms(2..=2);
+            for (rank, member) in (0..).zip(ranks) {
+                system.world.place(member, MachineId(rank + 1));
+                let faults = DiskFaults { sync_ms: 1..=1, ..DiskFaults::default() };
+                system.world.disk(member).set_faults(faults);
+            }
+            let longest_of = async |count| {
+                let mut longest = Duration::ZERO;
+                for _ in 0..count {
+                    let asked = Instant::now();
+                    gateway.allocate_ids(1).await.unwrap();
+                    gateway.timestamp().await.unwrap();
+                    longest = longest.max(asked.elapsed());
+                }
+                longest
+            };
+            longest_of(system.world.roll(20..=40)).await;
+            let usual = longest_of(5).await;
+            system.world.pause(ranks[rank]);
+            assert_eq!(longest_of(20).await, usual, "seed {seed}");
         });
     }
 }
