@@ -20,6 +20,10 @@ use understudy_placement::Layout;
 use crate::raft::{Commands, Entry, LogId, SnapshotMeta, Vote};
 use crate::state::{Command, Mark, State};
 
+/// How many of the entries that a snapshot covers stay in the log, for a member that is a little
+/// behind.
+pub(super) const COVERED_ENTRIES_KEPT: u64 = 100;
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Image {
     pub vote: Vote,
@@ -102,7 +106,26 @@ impl Image {
         self.last_in_log().max(self.last_in_snapshot())
     }
 
-    pub fn apply(&mut self, record: Record) {
+    /// A copy for a new file, without the entries that Raft is about to purge. They may be tens of
+    /// thousands, and every timestamp waits while the image is being read.
+    pub fn shortened(&self) -> Image {
+        // A log that lacks the snapshot's last entry may differ before it too.
+        let is_in_log =
+            |last: &LogId| self.entries.get(&last.index).is_some_and(|it| it.log_id == *last);
+        let covered = self.last_in_snapshot().filter(is_in_log);
+        let index = covered.and_then(|last| last.index.checked_sub(COVERED_ENTRIES_KEPT));
+        let dropped = index.and_then(|index| self.entries.get(&index)).map(|it| it.log_id);
+        let kept = self.entries.range(dropped.map_or(0, |last| last.index + 1)..);
+        Image {
+            snapshot: self.snapshot.clone(),
+            purged: dropped.or(self.purged),
+            entries: kept.map(|(&index, entry)| (index, entry.clone())).collect(),
+            ..*self
+        }
+    }
+
+    /// Gives the entries that it has purged, which may take long to free.
+    pub fn apply(&mut self, record: Record) -> BTreeMap<u64, Entry> {
         match record {
             Record::Vote(vote) => self.vote = vote,
             Record::Append(entries) => {
@@ -111,14 +134,18 @@ impl Image {
             Record::TruncateAfter(last) => {
                 drop(self.entries.split_off(&last.map_or(0, |last| last.index + 1)))
             }
+            // The file was begun with a shortened image.
+            Record::Purge(last) if self.purged.is_some_and(|it| it.index > last.index) => {}
             Record::Purge(last) => {
-                self.entries = self.entries.split_off(&(last.index + 1));
+                let kept = self.entries.split_off(&(last.index + 1));
                 self.purged = Some(last);
+                return std::mem::replace(&mut self.entries, kept);
             }
             Record::Committed(mark) => {
                 (self.system, self.committed) = (self.system.or(Some(mark.system)), Some(mark))
             }
         }
+        BTreeMap::new()
     }
 
     /// Also gives whether the file is damaged after the part that could be read.
@@ -167,6 +194,41 @@ fn read_frame(file: &[u8], offset: usize) -> Result<(Vec<Encoded>, usize), Decod
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_shortened_image_comes_to_be_the_whole_one_whatever_follows() {
+        use understudy_host::simulated;
+        let id = |term, index| LogId::new(Vote::new(term, 0).leader_id, index);
+        let blank = |index| Entry { log_id: id(1, index), payload: EntryPayload::Blank };
+        let mut shortened = 0;
+        for seed in 0..300 {
+            shortened += simulated::run(seed, async |world| {
+                let (mut whole, last) = (Image::founding(3), world.roll(1..=400));
+                whole.apply(Record::Append((1..=last).map(blank).collect()));
+                // It may be another leader's, or be ahead of this log.
+                let covered = id(world.roll(1..=2), world.roll(1..=last + 20));
+                let meta = SnapshotMeta { last_log_id: Some(covered), ..SnapshotMeta::default() };
+                whole.snapshot = Some((meta, Encoded::default()));
+                let mut short = whole.shortened();
+                let is_shorter = short.entries.len() < whole.entries.len();
+                assert!(!is_shorter || whole.entries[&covered.index].log_id == covered);
+
+                let purged = covered.index.min(last).saturating_sub(COVERED_ENTRIES_KEPT).max(1);
+                let append = Record::Append(vec![blank(last + 1)]);
+                let purge = |index| Record::Purge(id(1, index));
+                for record in [purge(world.roll(1..=purged)), append, purge(purged)] {
+                    whole.apply(record.clone());
+                    short.apply(record);
+                    let first = short.purged.map_or(0, |it| it.index + 1);
+                    let end = whole.last_in_log().unwrap().index;
+                    assert!(short.entries.keys().copied().eq(first..=end), "the log has a gap");
+                }
+                assert_eq!(Encoded::of(&short), Encoded::of(&whole));
+                u32::from(is_shorter)
+            });
+        }
+        assert!(shortened > 30, "{shortened}");
+    }
 
     #[test]
     fn a_bad_frame_is_damage_unless_it_is_the_last() {

@@ -67,6 +67,8 @@ const WITNESS_WAIT: Duration = Duration::from_millis(400);
 /// did not concern it, a watch pauses, for longer the more workers there are. That bounds their
 /// cost however fast the changes come.
 const PAUSE_PER_WORKER: Duration = Duration::from_micros(20);
+/// The workers of a system with such a pause are a *crowd*. To answer them all at once would hold
+/// up every statement, so they hear of what is not urgent only as their watches run out.
 const MIN_PAUSE: Duration = Duration::from_millis(2);
 
 pub(super) struct LeaderState {
@@ -453,15 +455,17 @@ impl LeaderState {
     }
 
     async fn await_update(&self, subscription: Subscription, mut known: Cursor) {
-        let mut cursor = self.context.machine.watch_cursor();
-        let pause =
-            PAUSE_PER_WORKER * self.context.machine.state().slices.layout().worker_count() as u32;
+        let machine = &self.context.machine;
+        let pause = PAUSE_PER_WORKER * machine.state().slices.layout().worker_count() as u32;
+        let is_in_crowd = matches!(subscription, Subscription::Worker(_)) && pause >= MIN_PAUSE;
+        let mut cursor =
+            if is_in_crowd { machine.watch_urgent_cursor() } else { machine.watch_cursor() };
         for round in 0.. {
-            let update = self.context.machine.state().update(subscription, known);
-            if !update.is_empty() {
+            let update = machine.state().update(subscription, known);
+            if update.is_urgent() || !(is_in_crowd || update.is_empty()) {
                 return;
             }
-            if round > 0 && matches!(subscription, Subscription::Worker(_)) && pause >= MIN_PAUSE {
+            if round > 0 && is_in_crowd {
                 sleep(pause).await;
             }
             if cursor.changed().await.is_err() {

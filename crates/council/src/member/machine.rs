@@ -26,6 +26,7 @@ pub(super) type Raft = openraft::Raft<Types, StateMachine>;
 pub(super) struct StateMachine {
     applied: Arc<RwLock<Applied>>,
     cursor: watch::Sender<Cursor>,
+    urgent_cursor: watch::Sender<Cursor>,
     store: Store,
     seats: Arc<KnownSeats>,
 }
@@ -38,7 +39,8 @@ struct Applied {
 impl StateMachine {
     pub fn new(state: State, store: Store, seats: Arc<KnownSeats>) -> StateMachine {
         let applied = Arc::new(RwLock::new(Applied { state, meta: SnapshotMeta::default() }));
-        StateMachine { applied, cursor: watch::Sender::default(), store, seats }
+        let (cursor, urgent_cursor) = Default::default();
+        StateMachine { applied, cursor, urgent_cursor, store, seats }
     }
 
     pub fn state(&self) -> MappedRwLockReadGuard<'_, State> {
@@ -52,6 +54,11 @@ impl StateMachine {
     /// Changes whenever there is an update for some client.
     pub fn watch_cursor(&self) -> watch::Receiver<Cursor> {
         self.cursor.subscribe()
+    }
+
+    /// The same for the urgent updates of workers.
+    pub fn watch_urgent_cursor(&self) -> watch::Receiver<Cursor> {
+        self.urgent_cursor.subscribe()
     }
 
     fn apply_entry(&self, entry: Entry) -> Vec<Bytes> {
@@ -93,7 +100,9 @@ impl RaftStateMachine<Types> for StateMachine {
         self.seats.learn(seats).await;
         // Every commit changes the list of unsettled transactions, which nobody watches.
         let cursor = Cursor { unsettled: 0, ..self.state().cursor() };
-        self.cursor.send_if_modified(|published| std::mem::replace(published, cursor) != cursor);
+        for (watch, now) in [(&self.cursor, cursor), (&self.urgent_cursor, cursor.urgent_part())] {
+            watch.send_if_modified(|published| std::mem::replace(published, now) != now);
+        }
         Ok(())
     }
 
@@ -124,10 +133,13 @@ impl RaftSnapshotBuilder<Types> for StateMachine {
     type SnapshotData = Encoded;
 
     async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
-        let (meta, mark, snapshot) = {
+        // Commits wait for the lock, and timestamps behind them. A copy shares the large parts.
+        let (meta, state) = {
             let applied = self.applied.read();
-            (applied.meta.clone(), applied.state.lineage.now, applied.state.to_snapshot())
+            (applied.meta.clone(), applied.state.clone())
         };
+        let mark = state.lineage.now;
+        let snapshot = self.store.host().compute(move || state.to_snapshot()).await;
         self.store.note_committed(mark).await?;
         self.store.save_snapshot(meta.clone(), snapshot.clone()).await?;
         Ok(Snapshot { meta, snapshot })

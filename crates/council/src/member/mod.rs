@@ -120,7 +120,7 @@ fn raft_config() -> openraft::Config {
         allow_log_reversion: Some(true),
         backoff: Some("20ms 40ms ...200ms".to_owned()),
         snapshot_policy: SnapshotPolicy::LogsSinceLast(1_000),
-        max_in_snapshot_log_to_keep: 100,
+        max_in_snapshot_log_to_keep: image::COVERED_ENTRIES_KEPT,
         ..openraft::Config::default()
     }
 }
@@ -183,7 +183,7 @@ async fn run(
         probe!("council: a member finds damage in its log");
         tracing::warn!(member = %id, "its log is damaged; the other members will make it good");
     }
-    let store = Store::new(host, image);
+    let store = Store::new(host, id, image);
     let seats = Arc::new(KnownSeats::load(host, &seating).await);
     let context = Arc::new(MemberContext {
         host: host.clone(),

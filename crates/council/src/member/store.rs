@@ -4,6 +4,10 @@
 //! queued up. So what a member tells a recovering peer, or a leader that is confirming itself, is
 //! never behind what it has promised anybody. A new snapshot replaces the whole file, which is also
 //! how the log gets shorter.
+//!
+//! Every timestamp reads the image, so nothing large is encoded or freed while that is locked. A
+//! member acknowledges nothing while it replaces its file, so the members do that at different
+//! times.
 
 use std::fmt::Debug;
 use std::io;
@@ -18,7 +22,8 @@ use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::{Notify, mpsc, oneshot};
 use tokio::time::Instant;
 use understudy_formats::Encoded;
-use understudy_host::{Disk, Host, outlast_exhaustion};
+use understudy_host::{Host, outlast_exhaustion};
+use understudy_placement::CouncilId;
 
 use super::image::{Image, Record, frame};
 use crate::raft::{Entry, LogId, SnapshotMeta, Types, Vote};
@@ -33,16 +38,25 @@ const MAX_GROWTH_BYTES: usize = 32 << 20;
 const LARGE_SNAPSHOT_BYTES: usize = 1 << 20;
 /// A restart applies so many small ones in well under a second.
 const MAX_ENTRIES: usize = 20_000;
+/// Each member's limits are lower than the last one's by one part in so many.
+const STAGGER: usize = 16;
 
 struct Write {
-    /// The encoding of a [`Record`], or of the [`Image`] that replaces the file.
-    encoded: Encoded,
-    replaces_file: bool,
+    content: Content,
     on_durable: Box<dyn FnOnce() + Send>,
+}
+
+enum Content {
+    /// The encoding of a [`Record`].
+    Record(Encoded),
+    /// It replaces the file.
+    Image(Box<Image>),
 }
 
 #[derive(Clone)]
 pub(super) struct Store {
+    host: Host,
+    member: CouncilId,
     image: Arc<Mutex<Image>>,
     writes: mpsc::Sender<Write>,
     /// The size of the records since the last snapshot.
@@ -53,16 +67,25 @@ pub(super) struct Store {
 
 impl Store {
     /// Writes nothing until [`Store::rewrite`] is called, which must come first.
-    pub fn new(host: &Host, image: Image) -> Store {
+    pub fn new(host: &Host, member: CouncilId, image: Image) -> Store {
         let (writes, queue) = mpsc::channel(MAX_QUEUED_WRITES);
         let writer = host.clone();
         host.spawn(async move {
-            if let Err(error) = keep_writing(&*writer.disk, queue).await {
+            if let Err(error) = keep_writing(&writer, queue).await {
                 writer.halt(format!("cannot write the council's log: {error}")).await
             }
         });
         let (growth, too_long, last_vote) = Default::default();
-        Store { image: Arc::new(Mutex::new(image)), writes, growth, too_long, last_vote }
+        let (host, image) = (host.clone(), Arc::new(Mutex::new(image)));
+        Store { host, member, image, writes, growth, too_long, last_vote }
+    }
+
+    fn staggered(&self, limit: usize) -> usize {
+        limit - limit / STAGGER * (self.member.0 as usize % (STAGGER / 2))
+    }
+
+    pub fn host(&self) -> &Host {
+        &self.host
     }
 
     pub fn image(&self) -> MutexGuard<'_, Image> {
@@ -74,13 +97,12 @@ impl Store {
         *self.last_vote.lock()
     }
 
-    /// Whether the log is still short beside a large snapshot. Every commit waits while the members
-    /// write a new one, so that had better be seldom.
+    /// Whether the log is still short beside a large snapshot, which is costly to write.
     pub fn is_snapshot_premature(&self) -> bool {
         let image = self.image();
         image.snapshot.as_ref().is_some_and(|it| it.1.bytes().len() > LARGE_SNAPSHOT_BYTES)
-            && self.growth.load(Relaxed) <= MAX_GROWTH_BYTES
-            && image.entries.len() < MAX_ENTRIES
+            && self.growth.load(Relaxed) <= self.staggered(MAX_GROWTH_BYTES)
+            && image.entries.len() < self.staggered(MAX_ENTRIES)
     }
 
     /// Whether a write is queued behind one that the disk has yet to finish.
@@ -96,7 +118,7 @@ impl Store {
             let mut image = self.image();
             change(&mut image);
             let on_durable = Box::new(move || _ = done.send(()));
-            permit.send(Write { encoded: Encoded::of(&*image), replaces_file: true, on_durable });
+            permit.send(Write { content: Content::Image(Box::new(image.shortened())), on_durable });
         }
         durable.await.map_err(io::Error::other)
     }
@@ -133,32 +155,44 @@ impl Store {
         let encoded = Encoded::of(&record);
         let bytes = encoded.bytes().len();
         let mut image = self.image();
-        image.apply(record);
+        let purged = image.apply(record);
         let growth = self.growth.fetch_add(bytes, Relaxed) + bytes;
-        if growth > image.snapshot.as_ref().map_or(0, |it| it.1.bytes().len()).max(MAX_GROWTH_BYTES)
-        {
+        let snapshot_bytes = image.snapshot.as_ref().map_or(0, |it| it.1.bytes().len());
+        if growth > self.staggered(snapshot_bytes.max(MAX_GROWTH_BYTES)) {
             self.too_long.notify_one();
         }
-        permit.send(Write { encoded, replaces_file: false, on_durable: Box::new(on_durable) });
+        permit.send(Write { content: Content::Record(encoded), on_durable: Box::new(on_durable) });
+        if !purged.is_empty() {
+            let host = self.host.clone();
+            self.host.spawn(async move { host.compute(move || drop(purged)).await });
+        }
         Ok(())
     }
 }
 
-async fn keep_writing(disk: &dyn Disk, mut queue: mpsc::Receiver<Write>) -> io::Result<()> {
-    let (mut batch, mut file, mut size, mut room) = (Vec::new(), None, 0, 0);
+async fn keep_writing(host: &Host, mut queue: mpsc::Receiver<Write>) -> io::Result<()> {
+    let (disk, mut batch, mut file, mut size, mut room) = (&host.disk, Vec::new(), None, 0, 0);
     while queue.recv_many(&mut batch, MAX_QUEUED_WRITES).await > 0 {
-        let replacement = batch.iter().rposition(|write| write.replaces_file);
-        let needed = batch[replacement.unwrap_or(0)..].iter().map(|write| write.encoded.clone());
-        let mut bytes = frame(replacement.map_or(size, |_| 0), needed.collect());
-        let length = bytes.len() as u64;
-        if replacement.is_some() {
+        let (mut replacement, mut records, mut waiting) = (None, Vec::new(), Vec::new());
+        for Write { content, on_durable } in batch.drain(..) {
+            waiting.push(on_durable);
+            match content {
+                Content::Record(record) => records.push(record),
+                Content::Image(image) => (replacement, records) = (Some(image), Vec::new()),
+            }
+        }
+        if let Some(image) = replacement {
+            let first_frame = move || frame(0, [vec![Encoded::of(&*image)], records].concat());
+            let bytes = bytes::Bytes::from(host.compute(first_frame).await);
+            let length = bytes.len() as u64;
             // Its descriptor may be the only one to be had.
             drop(file);
-            let bytes = bytes::Bytes::from(bytes);
             outlast_exhaustion(|| disk.replace(FILE, bytes.clone())).await?;
             file = Some(outlast_exhaustion(|| std::future::ready(disk.open(FILE))).await?);
             (size, room) = (length, length);
         } else {
+            let mut bytes = frame(size, records);
+            let length = bytes.len() as u64;
             // Every commit waits for this sync, which is several times cheaper when the file does
             // not grow.
             if size + length > room {
@@ -171,7 +205,7 @@ async fn keep_writing(disk: &dyn Disk, mut queue: mpsc::Receiver<Write>) -> io::
                 .await?;
             size += length;
         }
-        batch.drain(..).for_each(|write| (write.on_durable)());
+        waiting.into_iter().for_each(|on_durable| on_durable());
     }
     Ok(())
 }

@@ -11,6 +11,7 @@
 //! [`Claim`](super::Claim).
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use understudy_placement::{Member, Outcome, Position, SliceId, Timestamp, TransactionId};
@@ -83,8 +84,9 @@ impl SalvagedSlice {
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Salvages {
+    /// Among thousands of slices these are most of the state, so its copies share them.
     #[serde(serialize_with = "in_order")]
-    readings: BySlice<Vec<Reading>>,
+    readings: BySlice<Arc<Vec<Reading>>>,
     survey: Survey,
     /// In order. The last is never forgotten.
     pub done: Vec<SalvagedSlice>,
@@ -97,7 +99,7 @@ impl Salvages {
     /// clock has jumped, since those after `ceiling` may then be issued after all.
     pub fn limit_readings(&mut self, ceiling: Timestamp) {
         self.survey = Survey::default();
-        for reading in self.readings.values_mut().flatten() {
+        for reading in self.readings.values_mut().flat_map(Arc::make_mut) {
             reading.written_until = reading.written_until.min(ceiling);
             reading.settled_until = reading.settled_until.min(ceiling);
         }
@@ -147,7 +149,7 @@ impl State {
         let Salvages { readings, survey, .. } = &mut self.salvages;
         let settled_until = survey.settled_until.get(slice.0 as usize).copied().unwrap_or_default();
         let (readings, settled_until) =
-            (readings.entry(slice).or_default(), settled_until.min(now));
+            (Arc::make_mut(readings.entry(slice).or_default()), settled_until.min(now));
         readings.push(Reading { recorded, written_until: now, settled_until });
         if readings.len() > MAX_READINGS {
             thin(readings);
@@ -181,7 +183,7 @@ impl State {
                 self.unsettled.get(it).is_none()
             }
         });
-        let readings = self.salvages.readings.get(&slice).into_iter().flatten();
+        let readings = self.salvages.readings.get(&slice).into_iter().flat_map(|it| it.iter());
         let reached = readings.filter(|it| it.recorded <= copy.last);
         let until = |it: &Reading| match may_lose_outcomes {
             true => it.settled_until,
@@ -223,8 +225,6 @@ impl State {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::Arc;
-
     use understudy_placement::{Epoch, GatewayId, Incarnation, Layout};
 
     use super::super::{Listed, SliceMask, Stamp};

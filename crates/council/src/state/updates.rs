@@ -51,6 +51,14 @@ pub(crate) struct Cursor {
     pub seats: u64,
 }
 
+impl Cursor {
+    /// The part that changes with each [urgent](Update::is_urgent) update for a worker.
+    pub fn urgent_part(self) -> Cursor {
+        let Cursor { map, gateways, quarantine, seats, .. } = self;
+        Cursor { map, gateways, quarantine, seats, ..Cursor::default() }
+    }
+}
+
 /// What the council knows of a gateway's newest incarnation.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct GatewayStatus {
@@ -95,12 +103,15 @@ impl Update {
     /// The horizon always moves, and reservations and unsettled transactions matter only to later
     /// timestamps, which bring them. Cuts can wait. So none of these is worth waking anybody for.
     pub fn is_empty(&self) -> bool {
-        self.roles.is_empty()
-            && self.catalog.is_none()
-            && self.gateways.is_empty()
-            && self.dropped.is_none()
-            && self.former.is_empty()
-            && self.quarantine.is_none()
-            && self.seats.is_none()
+        !self.is_urgent() && self.dropped.is_none() && self.former.is_empty()
+    }
+
+    /// Whether a request may be waiting for it. Tables that have ended only take up room.
+    pub fn is_urgent(&self) -> bool {
+        !self.roles.is_empty()
+            || self.catalog.is_some()
+            || !self.gateways.is_empty()
+            || self.quarantine.is_some()
+            || self.seats.is_some()
     }
 }
