@@ -92,6 +92,9 @@ impl Connection<'_> {
         };
         let prepared = prepared.map_err(|error| error.located_in(&parse.query))?;
         self.session.name_statement(&name, prepared)?;
+        if let Some(rewind) = self.rewind.as_mut().filter(|_| !name.is_empty()) {
+            rewind.new_names.push(name.clone());
+        }
         if self.excerpts.len() == MAX_EXCERPTS {
             self.excerpts.clear();
         }

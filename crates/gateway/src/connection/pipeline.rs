@@ -10,7 +10,8 @@
 //! same messages again with each statement run in turn. That needs these invariants:
 //!
 //! 1. While a statement is held, nothing is sent to the client, and each message is kept.
-//! 2. Meanwhile only the unnamed statement and the unnamed portal change, and both are saved.
+//! 2. Meanwhile only the unnamed statement and the unnamed portal change, and both are saved. Other
+//!    statements may be given new names, which are noted.
 
 use std::time::Duration;
 
@@ -36,6 +37,8 @@ const EXECUTE_UNNAMED: &[u8] = b"E\0\0\0\x09\0\0\0\0\0";
 pub(super) struct Rewind {
     portal: Portal,
     unnamed_statement: Option<Prepared>,
+    /// The statements that have been prepared since.
+    pub new_names: Vec<String>,
     /// Its `Execute`, and all that has been read since.
     messages: BytesMut,
     statements: usize,
@@ -59,7 +62,7 @@ impl Connection<'_> {
     /// Whether a message may be handled before the held statements have run.
     pub(super) fn may_overtake(&self, message: &Message) -> bool {
         match message {
-            Message::Parse(parse) => !is_named(&parse.name),
+            Message::Parse(_) => true,
             Message::Bind(bind) => {
                 let statement = bind.statement_name.as_deref().unwrap_or_default();
                 !is_named(&bind.portal_name) && self.session.may_hold_statement(statement)
@@ -128,6 +131,7 @@ impl Connection<'_> {
             Box::new(Rewind {
                 portal,
                 unnamed_statement,
+                new_names: Vec::new(),
                 messages: EXECUTE_UNNAMED.into(),
                 statements: 0,
                 owes_flush: false,
@@ -150,9 +154,13 @@ impl Connection<'_> {
             }
             return Ok(true);
         }
-        let Rewind { portal, unnamed_statement, messages, statements, .. } = *rewind;
+        let Rewind { portal, unnamed_statement, new_names, messages, statements, .. } = *rewind;
         self.preparation = Preparation::Over;
         self.outbox.withdraw_held_answers();
+        for name in new_names {
+            probe!("gateway: a statement that was prepared behind held ones is taken back");
+            self.session.close_statement(&name);
+        }
         self.session.restore_unnamed_statement(unnamed_statement);
         (self.unread, self.in_turn, self.current) =
             (Some(messages), statements, portal.excerpt.clone());

@@ -96,6 +96,7 @@ fn transactions_that_arrive_whole_get_postgresqls_answers() {
         "inserts share their checks",
         "statements are held past a Sync",
         "a held statement returns rows",
+        "prepared behind held ones is taken back",
     ] {
         assert!(logs.contains(path), "it never happened that {path}");
     }
