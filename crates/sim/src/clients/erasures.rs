@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use understudy_transaction::{BulkAction, Coordinator, Result};
+use understudy_transaction::{BulkAction, Coordinator, Result, TransactionError};
 use understudy_worker::Worker;
 use understudy_worker::erasure::{DroppedColumns, Step, erase};
 
@@ -71,7 +71,13 @@ async fn erase_a_row(system: &Arc<System>, gateway: &Coordinator) -> Result<()> 
         let found = found.lock();
         assert!(found.values().all(Option::is_none), "an erased row is left: {found:?}");
     }
-    let read = reader.query(table, Selection::All, Copies::Fallback).await;
+    let mut read = reader.query(table, Selection::All, Copies::Fallback).await;
+    // A copy that has been evicted is right not to serve, and the other then must.
+    if let Err(TransactionError::Unavailable { slice, fallback, .. }) = read
+        && gateway.council().map().roles(slice).copies().all(|it| it.worker != fallback)
+    {
+        read = reader.query(table, Selection::All, Copies::Either).await;
+    }
     reader.finish(read).await
 }
 
