@@ -443,6 +443,7 @@ issues](../../docs/known-issues.md).
 
 | what happened |
 | --- |
+| [A worker that was too busy to read lost its connections](busy-reader-loses-its-connections.md) |
 | [A slow object store failed a load, and a refusal named no cause](stores-that-are-slow-or-refuse.md) |
 | [Ordinary files, searches of arrays and a declared cursor were refused](ordinary-files-and-arrays-are-refused.md) |
 | [PostgreSQL could not restore a dump of a table with a layout](dump-has-layouts-for-postgresql.md) |

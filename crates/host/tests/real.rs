@@ -86,6 +86,27 @@ async fn heartbeats_go_on_while_a_workers_tasks_cannot_run() {
 }
 
 #[tokio::test]
+async fn a_backlog_of_large_calls_outlasts_a_node_that_is_too_busy_to_read() {
+    let (directory, address) = (tempfile::tempdir().unwrap(), free_address());
+    let worker = real::open(WORKER, directory.path(), &address, peers(1, &address)).await.unwrap();
+    worker.serve(Service::Transaction, |_, body: String| async move {
+        if body.is_empty() {
+            // This blocks the thread that reads the connection, for longer than TCP's usual limit.
+            std::thread::sleep(Duration::from_secs(4));
+        }
+        body.len()
+    });
+    let calling = move || {
+        tokio::runtime::Runtime::new().unwrap().block_on(async {
+            let (caller, sizes) = (caller(peers(1, &address)), [0, 32 << 20, 32 << 20]);
+            let call = |size| caller.call(WORKER, Service::Transaction, &"x".repeat(size));
+            assert_eq!(futures::future::join_all(sizes.map(call)).await, sizes.map(Ok));
+        });
+    };
+    tokio::task::spawn_blocking(calling).await.unwrap();
+}
+
+#[tokio::test]
 async fn a_node_is_known_to_be_calling_until_its_connections_close() {
     let (directory, address) = (tempfile::tempdir().unwrap(), free_address());
     let worker = real::open(WORKER, directory.path(), &address, peers(1, &address)).await.unwrap();

@@ -32,9 +32,10 @@ use parking_lot::Mutex;
 use tokio::io::{AsyncWrite, AsyncWriteExt};
 use tokio::runtime::{self, Handle};
 use tokio::sync::Semaphore;
-use tokio::time::{Instant, Sleep, sleep};
+use tokio::time::{Instant, Sleep, sleep, timeout};
 
 use super::frame::{Frame, GATHER_BYTES, Status};
+use super::sockets::REVIEW_PERIOD;
 
 /// How many frames may be queued or reserved.
 pub const MAX_FRAMES: usize = 32_768;
@@ -282,11 +283,7 @@ impl Outbox {
                 tokio::task::yield_now().await;
             }
             let queue = std::mem::take(&mut self.state.lock().queue);
-            for piece in &queue.pieces {
-                sink.write_all(piece).await?;
-            }
-            sink.write_all(&queue.gathered).await?;
-            sink.flush().await?;
+            write_whole(&mut sink, &queue).await?;
             self.room.add_permits(queue.frames);
         }
     }
@@ -325,6 +322,23 @@ impl Drop for DropSink<'_> {
     fn drop(&mut self) {
         let mut state = self.0.state.lock();
         (state.sink, state.writer) = (None, None);
+    }
+}
+
+/// A write that is held up is tried again now and then, so that the socket can [look
+/// why](super::sockets::Patience).
+async fn write_whole(sink: &mut Sink, queue: &Queue) -> io::Result<()> {
+    let mut writing = pin!(async {
+        for piece in &queue.pieces {
+            sink.write_all(piece).await?;
+        }
+        sink.write_all(&queue.gathered).await?;
+        sink.flush().await
+    });
+    loop {
+        if let Ok(written) = timeout(REVIEW_PERIOD, &mut writing).await {
+            return written;
+        }
     }
 }
 

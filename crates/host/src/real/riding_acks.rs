@@ -13,6 +13,8 @@ use std::time::{Duration, Instant};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 
+use super::sockets::Patience;
+
 /// No delayed acknowledgement can have been given up in a shorter one.
 const PAUSE: Duration = Duration::from_millis(30);
 
@@ -20,20 +22,26 @@ const PAUSE: Duration = Duration::from_millis(30);
 pub struct RidingAcks<S> {
     pub socket: S,
     written_at: Instant,
+    patience: Patience,
 }
 
 impl<S: AsRef<TcpStream> + Unpin> RidingAcks<S> {
     pub fn new(socket: S) -> RidingAcks<S> {
-        RidingAcks { socket, written_at: Instant::now() }
+        RidingAcks { socket, written_at: Instant::now(), patience: Patience::default() }
     }
 
-    fn for_writing(self: Pin<&mut Self>) -> Pin<&mut S> {
-        let (RidingAcks { socket, written_at }, now) = (self.get_mut(), Instant::now());
+    fn write_by(
+        self: Pin<&mut Self>,
+        write: impl FnOnce(Pin<&mut S>) -> Poll<io::Result<usize>>,
+    ) -> Poll<io::Result<usize>> {
+        let (RidingAcks { socket, written_at, patience }, now) = (self.get_mut(), Instant::now());
         if now - std::mem::replace(written_at, now) > PAUSE {
             // The write reports whatever is wrong with the socket.
             _ = socket.as_ref().set_quickack(false);
         }
-        Pin::new(socket)
+        let written = write(Pin::new(socket));
+        patience.review(socket.as_ref(), written.is_pending());
+        written
     }
 }
 
@@ -53,7 +61,7 @@ impl<S: AsRef<TcpStream> + AsyncWrite + Unpin> AsyncWrite for RidingAcks<S> {
         context: &mut Context<'_>,
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
-        self.for_writing().poll_write(context, bytes)
+        self.write_by(|socket| socket.poll_write(context, bytes))
     }
 
     /// Without this, each TLS record would take a call and a packet.
@@ -62,7 +70,7 @@ impl<S: AsRef<TcpStream> + AsyncWrite + Unpin> AsyncWrite for RidingAcks<S> {
         context: &mut Context<'_>,
         pieces: &[io::IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
-        self.for_writing().poll_write_vectored(context, pieces)
+        self.write_by(|socket| socket.poll_write_vectored(context, pieces))
     }
 
     fn is_write_vectored(&self) -> bool {

@@ -19,6 +19,9 @@ const UNACKNOWLEDGED_LIMIT: Duration = Duration::from_secs(2);
 /// into the partition, a third of one before TCP begins to count, and half of one in finding a
 /// proxy. On a local network TCP resends as often within this limit as within the other.
 const URGENT_UNACKNOWLEDGED_LIMIT: Duration = Duration::from_millis(1_500);
+/// The limit while the other process is merely not reading. TCP's probes of a closed window grow
+/// ever rarer, so a longer one would leave a partition unnoticed for too long.
+const UNREAD_LIMIT: Duration = Duration::from_secs(30);
 
 /// A socket to another machine holds what it can send in one round trip at this rate, or else so
 /// many bytes. Left alone it grows to megabytes. A few such fill the queues of a machine that is
@@ -28,11 +31,38 @@ const MIN_SEND_BUFFER_BYTES: usize = 512 << 10;
 /// A path that needs more is left to the kernel.
 const MAX_SEND_BUFFER_BYTES: usize = 2 << 20;
 
-const REVIEW_PERIOD: Duration = Duration::from_millis(250);
+pub const REVIEW_PERIOD: Duration = Duration::from_millis(250);
 
 /// Keeps a slow socket's limit in step with its round trips. It also keeps that socket open.
 pub struct Tuning {
     _review: Option<AbortOnDropHandle<()>>,
+}
+
+/// Linux applies a socket's limit also to a receiver that acknowledges everything, but has no room
+/// for more. That one is only busy, and a break would make its callers send their whole backlog
+/// again. So the limit is raised for as long as that is what holds up a write.
+#[derive(Default)]
+pub struct Patience {
+    /// In milliseconds, while it is raised.
+    usual_limit: Option<u32>,
+}
+
+impl Patience {
+    /// Call it after each attempt to write. A failure leaves the limit as it was.
+    pub fn review(&mut self, socket: &TcpStream, is_held_up: bool) {
+        // One probe may be on its way.
+        let is_answered = |info: libc::tcp_info| info.tcpi_unacked == 0 && info.tcpi_probes <= 1;
+        let limit = if is_held_up && is_answered(info_of(socket)) {
+            let present = || getsockopt(socket, sockopt::TcpUserTimeout).ok();
+            self.usual_limit = self.usual_limit.or_else(present);
+            self.usual_limit.and(Some(UNREAD_LIMIT.as_millis() as u32))
+        } else {
+            self.usual_limit.take()
+        };
+        if let Some(limit) = limit {
+            _ = setsockopt(socket, sockopt::TcpUserTimeout, &limit);
+        }
+    }
 }
 
 /// Only the calling end knows whether its channel is urgent.
@@ -85,18 +115,22 @@ pub fn slow_round_trip(socket: &impl AsFd) -> Option<Duration> {
 }
 
 /// The least and the usual.
-#[allow(unsafe_code)]
 fn round_trips(socket: &impl AsFd) -> (Duration, Duration) {
+    let info = info_of(socket);
+    [info.tcpi_min_rtt, info.tcpi_rtt].map(|it| Duration::from_micros(it.into())).into()
+}
+
+#[allow(unsafe_code)]
+fn info_of(socket: &impl AsFd) -> libc::tcp_info {
     let mut size = size_of::<libc::tcp_info>() as libc::socklen_t;
     // SAFETY: `tcp_info` holds only integers, and the kernel writes at most `size` bytes of it.
     // What it leaves unwritten stays zero, as for a quick path.
-    let info = unsafe {
+    unsafe {
         let (socket, mut info) = (socket.as_fd().as_raw_fd(), std::mem::zeroed::<libc::tcp_info>());
         let place = (&raw mut info).cast();
         libc::getsockopt(socket, libc::IPPROTO_TCP, libc::TCP_INFO, place, &raw mut size);
         info
-    };
-    [info.tcpi_min_rtt, info.tcpi_rtt].map(|it| Duration::from_micros(it.into())).into()
+    }
 }
 
 /// How many bytes fill one of the socket's packets.

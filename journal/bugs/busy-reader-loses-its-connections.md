@@ -1,0 +1,22 @@
+# A worker that was too busy to read lost its connections
+
+**How it showed.** At a load average near 250, `calls_for_long_keys_wait_without_them` twice stalled
+for minutes and got `58000` for live workers. It does the same on one core beside eight busy loops.
+The kernel then counted 37 connections that had timed out.
+
+**Cause.** A socket has a limit of 1.5 or 2 s on unacknowledged data, so that a partition is
+noticed. Linux applies it also while the receiver acknowledges everything but has no room for more.
+The gateway had 200 MB of calls waiting, and a starved worker did not read for that long. Each break
+ended the other connections to that worker too, and every call was sent again. A request that has
+once been lost is given up after two minutes.
+
+**Fix.** While a write is held up, the socket is looked at four times a second. If nothing is in
+flight and the receiver answers TCP's probes, the limit is 30 s. That holds between machines too.
+
+**Test.** `a_backlog_of_large_calls_outlasts_a_node_that_is_too_busy_to_read`. No earlier test had a
+reader that stopped under more calls than the sockets hold.
+
+**Limits.** A backlog that fits in the sender's buffer holds up no write, and can still break its
+connection. It is small, so little is sent again.
+
+**Cost.** Up to two more system calls for a write that has to wait.
