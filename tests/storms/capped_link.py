@@ -22,7 +22,9 @@ SANDBOX = ["unshare", "--net", "--mount", "--pid", "--fork", "--mount-proc", "--
 MEMBERS, MACHINES, WORKERS_EACH, ROWS = 3, 8, 8, 20_000
 WORKERS = MACHINES * WORKERS_EACH
 HOSTS = [f"10.9.0.{n + 1}" for n in range(MEMBERS + MACHINES)]
-GATEWAY, ROUTER = "10.9.1.2", "10.9.1.1"
+FAR, ROUTER = "10.9.1.2", "10.9.1.1"
+# The members, gateways and workers of each machine. The last is behind the link.
+NODES = [(1, 0, 0)] * MEMBERS + [(0, 0, WORKERS_EACH)] * MACHINES + [(0, 1, 0)]
 SILENT_SECONDS, SETTLING_SECONDS, WINDOW_SECONDS = 6, 20, 6
 # Each is a fault, an MTU and a cap.
 CASES = {
@@ -68,18 +70,18 @@ class System:
             f"ip address add {ROUTER}/24 dev wire; ip link set wire up"
         )
         shell(
-            f"ip link set lo up; ip address add {GATEWAY}/24 dev wire; ip link set wire up; "
+            f"ip link set lo up; ip address add {FAR}/24 dev wire; ip link set wire up; "
             f"ip route add default via {ROUTER}",
             self.inside,
         )
 
-    def start(self):
-        making = [self.binary, "credentials", "--to", self.credentials, "--host", GATEWAY]
+    def start(self, nodes=NODES, settings='worker_memory = "128MiB"\n'):
+        self.sql_host = [*HOSTS, FAR][[gateways for _, gateways, _ in nodes].index(1)]
+        making = [self.binary, "credentials", "--to", self.credentials, "--host", self.sql_host]
         subprocess.run(making, check=True, stdout=subprocess.DEVNULL)
-        nodes = [(1, 0, 0)] * MEMBERS + [(0, 0, WORKERS_EACH)] * MACHINES + [(0, 1, 0)]
         text = f'name = "storms"\ncluster_size = 4\ncredentials = "{self.credentials}"\n'
-        text += '[settings]\nworker_memory = "128MiB"\ndisk_reserve = "16MiB"\n'
-        for host, (members, gateways, workers) in zip([*HOSTS, GATEWAY], nodes, strict=True):
+        text += f'[settings]\n{settings}disk_reserve = "16MiB"\n'
+        for host, (members, gateways, workers) in zip([*HOSTS, FAR], nodes, strict=True):
             text += (
                 f'[[machine]]\nhost = "{host}"\ndirectory = "{self.root / host}"\n'
                 f"councils = {members}\ngateways = {gateways}\nworkers = {workers}\n"
@@ -88,7 +90,7 @@ class System:
         topology = self.root / "topology.toml"
         topology.write_text(text)
         up = [self.binary, "up", "--topology", topology, "--detach", "--no-restart", "--machine"]
-        commands = [[*up, host] for host in HOSTS] + [[*self.inside, *up, GATEWAY]]
+        commands = [[*up, host] for host in HOSTS] + [[*self.inside, *up, FAR]]
         starts = [subprocess.Popen(command, stdout=subprocess.DEVNULL) for command in commands]
         assert not any([start.wait(300) for start in starts]), "the system did not start"
 
@@ -96,9 +98,9 @@ class System:
         """From beside the gateway, so that the client's own traffic stays off the link."""
         password = (self.credentials / "password").read_text().strip()
         with open("/proc/self/ns/net") as own, open(f"/proc/{self.far}/ns/net") as far:
-            enter(far)
+            enter(far if self.sql_host == FAR else own)
             try:
-                url = f"postgresql://understudy:{password}@{GATEWAY}:5439/understudy"
+                url = f"postgresql://understudy:{password}@{self.sql_host}:5439/understudy"
                 return psycopg.connect(url, autocommit=True)
             finally:
                 enter(own)

@@ -9,6 +9,9 @@
 //! - The network is slow only if *most* of the machines that the node calls are. One slow machine
 //!   is a fault, to be left behind as quickly as any other.
 //!
+//! The exception is a bulk write, which fills the queues of a machine whose processor is starved.
+//! That backlog is the system's own doing, so while one runs each slow link has an allowance.
+//!
 //! An allowance must also end with the slowness. So a link that has answered unusually soon is
 //! measured again at once, and a wait goes by the allowance as it is now and not as it began.
 //!
@@ -31,6 +34,8 @@ pub const SLOW_ROUND_TRIP: Duration = Duration::from_millis(120);
 const ROUND_TRIPS_KEPT: usize = 5;
 /// A round trip that is this many times quicker than usual suggests that the slowness has ended.
 const HEALING_FACTOR: u32 = 8;
+/// A bulk write counts as running for this long after each of its steps.
+const BULK_WRITE_LASTS: Duration = Duration::from_secs(10);
 const WAIT_STEP: Duration = Duration::from_millis(100);
 
 /// What to add to a timeout where the usual round trip takes so long. It leaves room for those that
@@ -100,6 +105,15 @@ impl Host {
     /// The allowance for a call to `node`.
     pub fn allowance_to(&self, node: NodeId) -> Duration {
         allowance_for(self.latencies.0.lock().get(&node).and_then(Link::usual).unwrap_or_default())
+    }
+
+    /// The allowance for what a bulk write may have queued on the link to `node`. It goes by the
+    /// slowest of the latest round trips, since a queue grows faster than their median does.
+    pub fn allowance_for_backlog(&self, node: NodeId) -> Duration {
+        let is_in_bulk = self.bulk_step_at.lock().is_some_and(|at| at.elapsed() < BULK_WRITE_LASTS);
+        let links = self.latencies.0.lock();
+        let link = links.get(&node).filter(|link| is_in_bulk && link.machine.is_some());
+        allowance_for(link.and_then(|link| link.latest.into_iter().max()).unwrap_or_default())
     }
 
     /// The usual round trip of the best link to each machine, or `None` if all its nodes are down.

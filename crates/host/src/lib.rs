@@ -34,6 +34,7 @@ use rand::{RngCore, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tokio::sync::{Semaphore, oneshot};
 use tokio::task::AbortHandle;
+use tokio::time::Instant;
 use understudy_placement::NodeId;
 
 pub use coarse_time::coarsely;
@@ -104,6 +105,8 @@ pub struct Host {
     beat: Arc<in_step::Beat>,
     speeds: speeds::SharedSpeeds,
     bulk_steps: Arc<Semaphore>,
+    /// When any node of the process last began one.
+    bulk_step_at: Arc<Mutex<Option<Instant>>>,
     planted: Option<Bug>,
 }
 
@@ -117,7 +120,7 @@ impl Host {
     ) -> Host {
         let random = Arc::new(Mutex::new(ChaCha8Rng::seed_from_u64(seed)));
         let bulk_steps = Arc::new(Semaphore::new(Semaphore::MAX_PERMITS));
-        let (watches, latencies, self_check, beat, speeds) = Default::default();
+        let (watches, latencies, self_check, beat, speeds, bulk_step_at) = Default::default();
         Host {
             node,
             disk,
@@ -130,6 +133,7 @@ impl Host {
             beat,
             speeds,
             bulk_steps,
+            bulk_step_at,
             planted: None,
         }
     }
@@ -194,6 +198,7 @@ impl Host {
         &self,
         work: impl FnOnce() -> T + Send + 'static,
     ) -> T {
+        *self.bulk_step_at.lock() = Some(Instant::now());
         let turn = self.bulk_steps.clone().acquire_owned().await;
         self.result_of(move || (work(), turn).0, |work| self.tasks.compute_in_bulk(work)).await
     }

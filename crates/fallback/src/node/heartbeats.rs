@@ -9,7 +9,8 @@
 //! that much later. So does one whose network is slow, by its allowance for that.
 //!
 //! A saturated machine may delay or lose the few packets of heartbeats while it carries many
-//! others. So a worker whose process keeps answering other calls is given somewhat longer.
+//! others. So a worker whose process keeps answering other calls is given somewhat longer. So is
+//! one behind a link that a bulk write has made slow, where the other answers are as late.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -31,7 +32,7 @@ use crate::node::health::{Fault, Health, WorkerHealth};
 const WAIT_FRACTIONS: [u32; 3] = [2, 4, 4];
 const LINGER_FRACTION: u32 = 3;
 const IDLE_LINGER_QUARTERS: u32 = 3;
-/// Other replies excuse a heartbeat until it is overdue by this many timeouts.
+/// Other replies, or a backlog, excuse a heartbeat until it is overdue by this many timeouts.
 const EXCUSED_TIMEOUTS: u32 = 2;
 
 impl Node {
@@ -138,7 +139,9 @@ impl Node {
                 if waits % WAIT_FRACTIONS.len() == 0 {
                     // One that has gone deaf may still send a reply that it had held back.
                     let excused_for = self.settings.heartbeat_timeout * EXCUSED_TIMEOUTS;
-                    if streak > 1 && self.overdue_by(worker) < excused_for {
+                    let late_by = self.overdue_by(worker);
+                    let is_queued = late_by < self.host.allowance_for_backlog(worker.into());
+                    if (streak > 1 || is_queued) && late_by < excused_for {
                         waits -= 1;
                         continue;
                     }

@@ -5,6 +5,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use nix::sys::socket::{Backlog, listen};
+use parking_lot::Mutex;
 use tokio::net::TcpListener;
 use tokio::runtime::Handle;
 use tokio::time::Instant;
@@ -31,6 +32,7 @@ pub struct Process {
     watches: Watches,
     self_check: SelfCheck,
     beat: Arc<Beat>,
+    bulk_step_at: Arc<Mutex<Option<Instant>>>,
     speedometer: Arc<Speedometer>,
     /// Whether a node's own runtime serves only its commits.
     is_divided: bool,
@@ -65,6 +67,7 @@ impl Process {
             watches,
             self_check,
             beat,
+            bulk_step_at: Arc::default(),
             speedometer,
             is_divided,
         })
@@ -132,6 +135,7 @@ impl Process {
         let network = TcpNetwork::new(life, address, self.switchboard.clone());
         let host = Host::new(node, Arc::new(disk), network.clone(), tasks, rand::random());
         let (watches, self_check) = (self.watches.clone(), self.self_check.clone());
-        Ok((Host { watches, self_check, beat: self.beat.clone(), ..host }, network))
+        let (beat, bulk_step_at) = (self.beat.clone(), self.bulk_step_at.clone());
+        Ok((Host { watches, self_check, beat, bulk_step_at, ..host }, network))
     }
 }

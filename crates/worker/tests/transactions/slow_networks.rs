@@ -6,6 +6,7 @@ use tokio::time::{Instant, sleep};
 use understudy_host::{MachineId, Service};
 use understudy_placement::{CouncilId, WorkerId};
 
+use crate::bulk::load;
 use crate::system::*;
 
 const ACCOUNTS: i64 = 24;
@@ -38,6 +39,39 @@ fn late_heartbeats_evict_a_worker_only_if_it_answers_nothing_else_or_they_stay_l
                 sleep(Duration::from_millis(100)).await;
             }
             assert_eq!(failovers(&system) > before, is_evicted, "{late_ms} ms, {is_written_to}");
+        });
+    }
+}
+
+#[test]
+fn a_queue_that_grows_on_one_machines_link_evicts_it_only_if_no_bulk_write_explains_it() {
+    for (rest, is_evicted) in [(0, false), (15, true)] {
+        transcript_with(Options { is_spread: true, ..Options::default() }, async |system| {
+            load(&system, 600).await;
+            sleep(Duration::from_secs(rest)).await;
+            let (before, machine) = (failovers(&system), system.world.machine_of(WorkerId(3)));
+            for (one_way, seconds) in [(200, 2), (500, 5), (0, 2)] {
+                system.world.set_distance_ms(machine, one_way);
+                sleep(Duration::from_secs(seconds)).await;
+            }
+            assert_eq!(failovers(&system) > before, is_evicted, "after {rest} s");
+        });
+    }
+}
+
+#[test]
+fn a_bulk_write_excuses_no_silence_on_a_quick_link_and_no_long_one_on_a_slow_link() {
+    for (one_way, limit_ms) in [(0, 2_500), (300, 4_000)] {
+        transcript_with(Options { is_spread: true, ..Options::default() }, async |system| {
+            load(&system, 600).await;
+            system.world.set_distance_ms(system.world.machine_of(WorkerId(3)), one_way);
+            sleep(Duration::from_secs(2)).await;
+            let before = failovers(&system);
+            system.world.pause(WorkerId(3));
+            sleep(Duration::from_millis(limit_ms)).await;
+            assert!(failovers(&system) > before, "at {one_way} ms");
+            system.world.set_distance_ms(system.world.machine_of(WorkerId(3)), 0);
+            system.world.resume(WorkerId(3));
         });
     }
 }
