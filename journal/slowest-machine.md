@@ -51,7 +51,7 @@ may be a stage of the largest join. So we built the option that the table above 
 | what a machine tells | |
 | --- | --- |
 | cores that are stolen | No. Time is stolen only from a core that wants to run, so the figure falls once work has been moved, and the work comes back. Reasoned. |
-| its idle time, or its backlog | The same loop, and heavy queries fill every machine at once. Not built. |
+| its idle time, or its backlog | The same loop, and heavy queries fill every machine at once. [Added later](#saturated-machines-shed-reads), with a cure for both. |
 | wall time over processor time, in its long tasks | It has no reading once it is avoided. Not built. |
 | the time of a fixed computation | It would find slow processors, which the third run had: the same load took the median machine 70 s and the worst 100 s. But one loop may rank two models of processor wrongly, and we could not try it on real ones. Laggards remain for those. |
 | **run time over run and stolen time, or the share of time in which a timer could fire, if that is less** | Neither depends much on the load. The timer covers quotas and pauses. |
@@ -63,6 +63,50 @@ pair of machines move together, because rollups are kept for such sets.
 
 A gateway asks, rather than finding the figure in replies, since a machine that is avoided sends
 none. That is one message a second to each machine.
+
+## Saturated machines shed reads
+
+In [the fourth run](two-hundred-machines.md#the-fourth-run-at-full-size) some machines had 0.3 cores
+idle where the median had 1.9, and little stolen. They kept all their reads.
+
+| | |
+| --- | --- |
+| time a fixed computation | It finds two of those four machines. The others had no known cause. Not built. |
+| a speed that is a function of idle time | Moving the reads brings the idle time back, and so the reads. Reasoned. |
+| steps that each gateway keeps for itself | Gateways would differ by a step for good, and both copies would need the cache. Not built. |
+| **steps that the machine keeps, with a wide gap between shedding and taking back** | A gateway's question carries the median of idle time, so it costs no message. |
+
+A machine sheds a step after 5 s with under 20% of its time idle, if the median has 20 points more.
+It takes one back only after 20 s in which it was as idle as the median. A step multiplies the
+measured speed. We first had it only cap that speed, but a peer that the reads of a starved machine
+had saturated would then have come to seem as slow, and sent them back.
+
+In a model of 3,000 slow machines, 14 still went to and fro, since one step spanned the whole gap.
+So the wait before a step back doubles with each relapse, up to 320 s. The runs below lacked that.
+
+We replayed the machines' samples through the rule, without its effects. In the fourth run's first
+day 21 of 194 machines would have shed, the two worst after 9 s. In the fifth run's, 3 of 200 would.
+
+Four loopback machines had three quiet cores each, and another program took about half of one
+machine's. There were 300 queries a second, with four times the heavy ones, measured for 25 s after
+25 s. Waits are p50; p99, in ms.
+
+| gateways | | dashboard | report | ad hoc |
+| --- | --- | --- | --- | --- |
+| 12 | before | 2.7; 18 | 7.2; 81 | 88; 1,390 |
+| | after | 2.5; 12 | 6.2; 77 | 76; 677 |
+| | before | 3.1; 17 | 8.5; 112 | 98; 1,040 |
+| | after | 3.0; 20 | 7.8; 118 | 111; 857 |
+| 1 | before | 2.4; 24 | 6.3; 199 | 84; 1,320 |
+| | after | 2.1; 10 | 5.3; 65 | 72; 565 |
+
+In the first pair the slow machine's workers went from 1.1 cores to 0.4 within 20 s, and stayed
+there. It was then idle for 30% of its time, against 9 to 20%. Only the ad hoc queries' tail gained
+in every pair.
+
+With one gateway, laggards had already moved most of the reads. With 12, each sees too few queries
+for that, as at full size. Under a light load, with a third of the slow machine idle, both programs
+gave dashboards a p99 of 7 ms. It has not run on real machines.
 
 ## Hedges fed on themselves
 
@@ -155,6 +199,36 @@ machines, one of them behind a thin link, on a busy host. It was evicted in all 
 An exchange has a connection from every machine, so no limit on one bounds their sum. That needs a
 window for each receiver, which narrows as its round trips grow. It was not built.
 
+**What the real machines' logs say.** The fourth and fifth runs were thought to have evicted 38 and
+6 copies in the load. But 16 of the 38, and all 6, were evicted as `up` ended, before any load. A
+worker that had registered, and did not yet answer pings, "refused connections". Its slices were
+empty, so we left that alone. The other 22 were one event between two machines, each with 1.2 to 1.8
+cores stolen, 4 s into a shuffle. Their other peers evicted nobody, and no connection broke. The
+evicting side's lines were not kept.
+
+So we infer round trips of 0.7 to 1.5 s. They come from the exchange more than from replication:
+a machine asks for 16 MB of pages at once, and those two moved 10 to 30 MB a second. Other replies
+excused a heartbeat only if one came in every quarter of a second, and at such round trips each
+lane brings one in a second.
+
+| | |
+| --- | --- |
+| a window for each receiver | A pull may wait long for its producer, so a window needs a time limit against deadlocks, and then slows loads that are short of the processor. Eight machines cannot show that cost. Not built. |
+| more patience for all heartbeats during a bulk write | A silent machine would then hold up small writes for over 3 s. |
+| **patience by the link's own latest round trips, during a bulk write** | A quick link gets none. It ends at 2 s, like the excuse by other replies. |
+
+[`bulk_load.py`](../tests/storms/bulk_load.py) loads 6 million rows on nine machines, with one
+behind a thin link. The host was busy.
+
+| the link | copies evicted in each run: before | after | the load, s: before | after |
+| --- | --- | --- | --- | --- |
+| 25 Mbit/s | 12; 0; 48 | 0; 0; 0 | 50; 14; 18 | 14; 14; 15 |
+| 15 Mbit/s | 78 | 48, by quarantine | 13 | 8 |
+
+*After* also has [the patience with busy readers](bugs/busy-reader-loses-its-connections.md).
+
+At 15 Mbit/s the machine is left behind either way, and the load is the quicker for it.
+
 **The batch** of 80 million rows took 4.3 s on the four machines, and 11.6 s with one stopped for
 60% of the time. Bulk writes keep to [half of the cores](pacing-the-batch.md) for the sake of reads,
 which a starved machine no longer has. So we [gave them all of its
@@ -175,4 +249,6 @@ is only counted.
 - A stage that has begun stays where it is, and a speed takes about 3 s to fall.
 - A write waits for both copies. A bulk write could leave a starved one behind, as it does a dead
   one. On the thin link, 18 million rows took 32 s before the eviction, and 54 million 8 s after.
-- Only a laggard shows a slow processor, and a gateway that runs only stages finds none.
+- A slow processor that still has a fifth of its time to spare shows only as a laggard.
+- If one slice's reads alone saturate a machine, they may change copies every few minutes.
+- A queue that grows to over a second before any heartbeat has felt it still evicts its machine.

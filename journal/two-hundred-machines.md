@@ -207,9 +207,10 @@ council's leader has less to do, and the heavy queries move less. Is the whole d
 tills if need be? If so, what do a silent machine and the nightly batch cost?
 
 The first attempt to get machines failed. The second had `c8abf4cf`, 36 gateways and the seed 75.
-`up` took 5 s, the `COPY` 5 s and the rest of the load 68 s. In that, 38 copies on nine machines
-were evicted although they were alive. The feed was whole in each of the days below, with 1,024
-connections for each shape. No answer was wrong, and nothing went unsent.
+`up` took 5 s, the `COPY` 5 s and the rest of the load 68 s. In that, 22 copies of one machine were
+evicted although they were alive, and 16 others [as `up` ended](slowest-machine.md#bulk-writes). The
+feed was whole in each of the days below, with 1,024 connections for each shape. No answer was
+wrong, and nothing went unsent.
 
 | day | heavy queries | tills | dashboard | the empty request | report | basket | failed |
 | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -282,7 +283,7 @@ back](slowest-machine.md).
 This was `d4653c99` with one small fix of admission, and the seeds 76 and 77. These machines were
 calmer: in the first day only one had over 1.2 cores stolen, where the fourth run had eight. So the
 gain over that run is mostly theirs, since the programs differ little. `up` took 6 s, the `COPY` 4 s
-and the rest of the load 38 s, in which six live copies were evicted.
+and the rest of the load 38 s, with no eviction. Six live copies were evicted as `up` ended.
 
 Each day had every query and the whole feed. No request failed, no answer was wrong, and the tables
 matched.

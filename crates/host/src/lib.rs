@@ -46,7 +46,7 @@ pub use links::{STALL, Unanswered};
 pub use liveness::{PingReply, WaitTimer};
 pub use network::{Handler, MachineId, Network, NetworkError, Pong, ProcessId, Service, SystemId};
 pub use retry::{MAX_CRASHES, Obstacle, Retry, Setback};
-pub use speeds::Speeds;
+pub use speeds::{SpeedReport, Speeds};
 pub use testing::{Bug, note_probe};
 pub use timing::*;
 

@@ -57,7 +57,7 @@ pub enum Service {
     Admission,
     /// A ping of all the nodes of one process. The network answers it itself.
     RollCall,
-    /// To a worker, a question about its machine's [speed](crate::Speeds).
+    /// To a worker, the usual machine's spare time. It replies with a [`crate::SpeedReport`].
     Speed,
 }
 

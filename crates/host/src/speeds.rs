@@ -5,6 +5,9 @@
 //! own](crate::real), so all gateways agree, and know before they have sent it any work. A gateway
 //! that is in use asks every machine once a second.
 //!
+//! A machine also tells how much time it has to spare, and is told the median of that. If it has
+//! none while most have some, it tells a lower speed than it has measured, and so *sheds* reads.
+//!
 //! A machine that has been silent or down is given its speed back gradually. Its slices then
 //! return a few at a time, after it has caught up, and their caches are not all cold at once.
 //!
@@ -18,6 +21,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::{BoxFuture, join_all};
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep_until, timeout};
 use understudy_placement::{Map, WorkerId};
 
@@ -30,13 +34,24 @@ const WANTED_FOR: Duration = Duration::from_secs(60);
 /// A machine takes over another's reads if that runs at less than a share of its own speed. Smaller
 /// differences are not worth cold caches. Machines have different shares, so that one which is only
 /// rather slow keeps some of its slices. All that two machines have in common move together.
-const TAKING_SHARES: [f32; 3] = [0.55, 0.62, 0.7];
+pub(crate) const TAKING_SHARES: [f32; 3] = [0.55, 0.62, 0.7];
 const SLOW_SHARE: f32 = TAKING_SHARES[2];
+/// The shares of its speed that a machine tells, to shed ever more reads. Each is under the next of
+/// those above, and the last is for peers that are a little slow themselves.
+pub(crate) const SHEDDING_SHARES: [f32; 5] = [1.0, 0.66, 0.585, 0.52, 0.45];
 
 /// The share of its speed with which a machine is credited when it returns, and what that gains
 /// with each prompt answer. Its slices come back between the ninth and the thirteenth.
 const LEAST_TRUST: f32 = 0.2;
 const TRUST_PER_ANSWER: f32 = 0.04;
+
+/// What a machine tells of itself. Both figures are from 0 to 1.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct SpeedReport {
+    pub speed: f32,
+    /// The share of the last few seconds for which its cores were idle, once it has measured that.
+    pub spare: Option<f32>,
+}
 
 /// What a gateway knew at one moment. On any other node all speeds are equal.
 #[derive(Default)]
@@ -79,10 +94,10 @@ pub(crate) type SharedSpeeds = Arc<Mutex<KnownSpeeds>>;
 /// One machine, as a gateway follows it.
 struct Followed {
     /// Its latest answer.
-    told: Option<f32>,
+    told: Option<SpeedReport>,
     trust: f32,
     /// The one that is outstanding, and to whom.
-    question: Option<(WorkerId, BoxFuture<'static, Result<f32, NetworkError>>)>,
+    question: Option<(WorkerId, BoxFuture<'static, Result<SpeedReport, NetworkError>>)>,
     failures: usize,
 }
 
@@ -94,7 +109,7 @@ impl Default for Followed {
 
 impl Followed {
     /// Asks one of the machine's workers that are `up`.
-    async fn ask(&mut self, host: &Host, up: &[WorkerId]) {
+    async fn ask(&mut self, host: &Host, up: &[WorkerId], usual_spare: Option<f32>) {
         self.question.take_if(|(asked, _)| !up.contains(asked));
         // Machines that are still starting have nothing to be distrusted for.
         let least = if self.told.is_some() { LEAST_TRUST } else { 1.0 };
@@ -103,7 +118,7 @@ impl Followed {
             return;
         }
         let worker = up[self.failures % up.len()];
-        let ask = || (worker, host.call(worker.into(), Service::Speed, &()).boxed());
+        let ask = || (worker, host.call(worker.into(), Service::Speed, &usual_spare).boxed());
         let Ok(answer) =
             timeout(DOUBTFUL_AFTER, &mut self.question.get_or_insert_with(ask).1).await
         else {
@@ -112,8 +127,8 @@ impl Followed {
         };
         self.question = None;
         match answer {
-            Ok(speed) if speed > 0.0 && speed <= 1.0 => {
-                (self.told, self.trust) = (Some(speed), (self.trust + TRUST_PER_ANSWER).min(1.0));
+            Ok(report) if report.speed > 0.0 && report.speed <= 1.0 => {
+                (self.told, self.trust) = (Some(report), (self.trust + TRUST_PER_ANSWER).min(1.0));
             }
             _ => self.failures += 1,
         }
@@ -160,12 +175,20 @@ impl Host {
         if machines.len() < 2 {
             return Speeds::default();
         }
-        join_all(machines.iter_mut().map(|(machine, it)| it.ask(self, &up[machine]))).await;
-        let mut told = Vec::from_iter(machines.values().filter_map(|it| it.told));
-        told.sort_unstable_by(f32::total_cmp);
-        let median = told.get(told.len() / 2).copied().unwrap_or(1.0);
-        let speed = |it: &Followed| it.told.unwrap_or(median) * it.trust;
+        let serving = machines.iter().filter(|(machine, _)| !up[machine].is_empty());
+        let spare = median_of(serving.filter_map(|(_, it)| it.told?.spare));
+        join_all(machines.iter_mut().map(|(machine, it)| it.ask(self, &up[machine], spare))).await;
+        let median = median_of(machines.values().filter_map(|it| Some(it.told?.speed)));
+        let median = median.unwrap_or(1.0);
+        let speed = |it: &Followed| it.told.map_or(median, |told| told.speed) * it.trust;
         let by_worker = homes.into_iter().map(|(_, it)| (it, speed(&machines[&it]))).collect();
         Speeds { by_worker, median }
     }
+}
+
+/// Of two in the middle, the greater.
+fn median_of(figures: impl Iterator<Item = f32>) -> Option<f32> {
+    let mut figures = Vec::from_iter(figures);
+    figures.sort_unstable_by(f32::total_cmp);
+    figures.get(figures.len() / 2).copied()
 }

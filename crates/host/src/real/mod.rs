@@ -27,6 +27,7 @@ mod proxy;
 mod riding_acks;
 mod roll_call;
 mod scouts;
+mod shedding;
 mod sockets;
 mod speedometer;
 mod switchboard;

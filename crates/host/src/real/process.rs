@@ -103,7 +103,7 @@ impl Process {
         let (life, gate) = (life.clone(), Arc::downgrade(&disk.calls));
         let (host, network) = self.host(life.clone(), disk, address)?;
         let speedometer = self.speedometer.clone();
-        host.serve(Service::Speed, move |_, ()| std::future::ready(speedometer.speed()));
+        host.serve(Service::Speed, move |_, usual| std::future::ready(speedometer.report(usual)));
         acceptor.spawn(async move {
             // A lone node's port is closed by the death of its process, and is proof of that.
             if !network.switchboard.is_shared {

@@ -1,11 +1,11 @@
 //! Reads by key go to the copy whose machine is faster, and a load waits for no machine in turn.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use tokio::time::sleep;
-use understudy_host::Service;
+use understudy_host::{Service, SpeedReport};
 use understudy_placement::{NodeId, WorkerId};
 use understudy_rows::batch_of;
 use understudy_transaction::{BulkAction, BulkWriter};
@@ -19,7 +19,8 @@ const SLOW: WorkerId = WorkerId(1);
 fn tell_speeds(system: &System, slow: f32) {
     for worker in system.workers() {
         let speed = if worker.id() == SLOW { slow } else { 0.8 };
-        worker.host().serve(Service::Speed, move |_, ()| std::future::ready(speed));
+        let report = SpeedReport { speed, spare: None };
+        worker.host().serve(Service::Speed, move |_, _: Option<f32>| std::future::ready(report));
     }
 }
 
@@ -66,6 +67,23 @@ fn only_a_machine_that_is_much_slower_than_its_peers_is_spared() {
             tell_speeds(&system, speed);
             assert_eq!(readers_after(&system, 2).await, readers, "at {speed}");
         }
+    });
+}
+
+#[test]
+fn every_machine_is_told_the_median_of_their_spare_time() {
+    transcript_with(SPREAD(), async |system| {
+        start(&system).await;
+        let heard = Arc::<Mutex<BTreeMap<_, Option<f32>>>>::default();
+        for (worker, spare) in system.workers().into_iter().zip([0.9, 0.0, 0.5, 0.4]) {
+            let (id, heard) = (worker.id(), heard.clone());
+            worker.host().serve(Service::Speed, move |_, usual| {
+                heard.lock().unwrap().insert(id, usual);
+                std::future::ready(SpeedReport { speed: 1.0, spare: Some(spare) })
+            });
+        }
+        sleep(Duration::from_secs(3)).await;
+        assert_eq!(Vec::from_iter(heard.lock().unwrap().values().copied()), [Some(0.5); 4]);
     });
 }
 
