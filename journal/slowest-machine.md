@@ -200,11 +200,11 @@ An exchange has a connection from every machine, so no limit on one bounds their
 window for each receiver, which narrows as its round trips grow. It was not built.
 
 **What the real machines' logs say.** The fourth and fifth runs were thought to have evicted 38 and
-6 copies in the load. But 16 of the 38, and all 6, were evicted as `up` ended, before any load. A
-worker that had registered, and did not yet answer pings, "refused connections". Its slices were
-empty, so we left that alone. The other 22 were one event between two machines, each with 1.2 to 1.8
-cores stolen, 4 s into a shuffle. Their other peers evicted nobody, and no connection broke. The
-evicting side's lines were not kept.
+6 copies in the load. But 16 of the 38, and all 6, were evicted as `up` ended, before any load. The
+reason, where it was kept, was "refuses connections", which by the code a worker also gets between
+registering and answering pings. The slices were empty, so we left that alone. The other 22 were one
+event between two machines, each with 1.2 to 1.8 cores stolen, 4 s into a shuffle. Their other peers
+evicted nobody, and no connection broke. The logs that we fetched lack the reason.
 
 So we infer round trips of 0.7 to 1.5 s. They come from the exchange more than from replication:
 a machine asks for 16 MB of pages at once, and those two moved 10 to 30 MB a second. Other replies
