@@ -77,6 +77,7 @@ shortcuts! {
     DistinctBits,
     SearchingJoin,
     JoinBySlice,
+    MergedJoin,
     HoistedJoinFilter,
     MergedBitmaps,
     PartitionTotals,

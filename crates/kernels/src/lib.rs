@@ -7,7 +7,7 @@ mod bitmaps;
 mod key_index;
 
 pub use bitmaps::{Bitmaps, Words};
-pub use key_index::{Found, KeyIndex};
+pub use key_index::{Arrival, Found, KeyIndex, Runs};
 
 /// Every bit of the upper half depends on every bit of `number`.
 #[inline(always)]

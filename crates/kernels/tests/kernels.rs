@@ -5,11 +5,11 @@ use std::sync::Arc;
 
 use arrow::array::*;
 use arrow::buffer::NullBuffer;
-use arrow::compute::{nullif, take};
+use arrow::compute::{SortColumn, lexsort_to_indices, nullif, take, take_arrays};
 use datafusion_common::{NullEquality, Result, resources_err};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
-use understudy_kernels::{Bitmaps, KeyIndex};
+use understudy_kernels::{Arrival, Bitmaps, Found, KeyIndex, Runs};
 
 /// The values that one key may have. The last two are equal if the flag is set, and no others.
 fn domain(random: &mut StdRng) -> (ArrayRef, bool) {
@@ -62,22 +62,71 @@ fn rows(domains: &[(ArrayRef, bool)], random: &mut StdRng) -> (Vec<ArrayRef>, Ve
     (keys, rows)
 }
 
+/// Whether an index may pack these values. Only a few of the decimals are too wide.
+fn is_packed(values: &ArrayRef) -> bool {
+    let (keys, nulls) = (vec![values.clone()], NullEquality::NullEqualsNothing);
+    !KeyIndex::new(keys, nulls, Arrival::Ordered, &mut |_| Ok(())).unwrap().keeps_keys()
+        || values.data_type().is_decimal()
+}
+
+/// The same rows in order, but perhaps for two that have changed places, or for a second ascent.
+fn put_in_order(keys: &mut Vec<ArrayRef>, rows: &mut Vec<Vec<i64>>, random: &mut StdRng) {
+    let columns = keys.iter().map(|key| SortColumn { values: key.clone(), options: None });
+    let mut order = lexsort_to_indices(&Vec::from_iter(columns), None).unwrap().values().to_vec();
+    let [one, other] = [(); 2].map(|()| random.random_range(0..rows.len().max(1)));
+    match random.random_range(0..6) {
+        0 if one != other => order.swap(one, other),
+        1 if one > 0 => order.swap(one, one - 1),
+        2 => order.rotate_left(one),
+        _ => {}
+    }
+    *rows = order.iter().map(|&row| rows[row as usize].clone()).collect();
+    *keys = take_arrays(keys, &UInt32Array::from(order), None).unwrap();
+}
+
+fn merge(index: &KeyIndex, keys: &[ArrayRef], rows: &[Vec<i64>]) -> Result<Option<Found>> {
+    let (last, leading) = keys.split_last().unwrap();
+    let runs = rows.chunk_by(|one, next| one[..leading.len()] == next[..leading.len()]);
+    let mut total = 0;
+    let ends = Vec::from_iter(runs.map(|run| {
+        total += run.len() as u32;
+        total
+    }));
+    let keys = take_arrays(leading, &UInt32Array::from_iter(ends.iter().map(|it| it - 1)), None)?;
+    if rows.is_empty() { Ok(None) } else { index.merge(Runs { ends: &ends, keys: &keys }, last) }
+}
+
 #[test]
 fn an_index_gives_just_the_pairs_with_equal_keys_in_order() -> Result<()> {
     let (mut packed, mut hashed, mut all_pairs) = (0, 0, 0);
-    for seed in 0..3000 {
+    let (mut merged, mut searched) = (0, 0);
+    for seed in 0..15_000 {
         let random = &mut StdRng::seed_from_u64(seed);
-        let domains = Vec::from_iter((0..random.random_range(1..4)).map(|_| domain(random)));
+        let arrival = if seed < 3000 { Arrival::Unordered } else { Arrival::Ordered };
+        let count = random.random_range(1..4);
+        let domains = std::iter::repeat_with(|| domain(random));
+        let suits = |(it, _): &(ArrayRef, _)| arrival == Arrival::Unordered || is_packed(it);
+        let domains = Vec::from_iter(domains.filter(suits).take(count));
         let nulls_match = random.random_bool(0.4);
         let nulls = [NullEquality::NullEqualsNothing, NullEquality::NullEqualsNull];
-        let ((ours, our_rows), (theirs, their_rows)) =
+        let ((mut ours, mut our_rows), (mut theirs, mut their_rows)) =
             (rows(&domains, random), rows(&domains, random));
         let (bits, mut reserved) = ([62, 62, 9][random.random_range(0..3)], 0);
+        if arrival == Arrival::Ordered && random.random_bool(0.9) {
+            put_in_order(&mut theirs, &mut their_rows, random);
+            if random.random_bool(0.2) {
+                put_in_order(&mut ours, &mut our_rows, random);
+            }
+        }
         let reserve = &mut |bytes| {
             reserved += bytes;
             Ok(())
         };
-        let index = KeyIndex::with_code_bits(ours, nulls[usize::from(nulls_match)], reserve, bits)?;
+        let nulls = nulls[usize::from(nulls_match)];
+        let index = KeyIndex::with_code_bits(ours, nulls, arrival, reserve, bits)?;
+        if arrival == Arrival::Ordered && !index.is_sorted() {
+            continue;
+        }
         assert!(index.bytes() <= reserved + 16, "seed {seed}");
         *(if index.keeps_keys() { &mut hashed } else { &mut packed }) += 1;
 
@@ -87,6 +136,14 @@ fn an_index_gives_just_the_pairs_with_equal_keys_in_order() -> Result<()> {
         }
         let matching = (0..).zip(&their_rows).filter_map(|(row, it)| Some((row, lists.get(it)?)));
         let mut found = index.find(&theirs)?;
+        let has_matches = !found.rows().is_empty();
+        match merge(&index, &theirs, &their_rows)? {
+            Some(same) => {
+                assert_eq!(same, found, "seed {seed}");
+                merged += usize::from(has_matches && domains.len() > 1);
+            }
+            None => searched += usize::from(has_matches && index.is_sorted()),
+        }
         assert!(found.rows().iter().copied().eq(matching.clone().map(|it| it.0)), "seed {seed}");
 
         let mut is_matched = vec![false; our_rows.len()];
@@ -107,6 +164,42 @@ fn an_index_gives_just_the_pairs_with_equal_keys_in_order() -> Result<()> {
         all_pairs += given;
     }
     assert!(packed > 300 && hashed > 300 && all_pairs > 1_000_000);
+    assert!(merged > 50 && searched > 50, "{merged} merged, and {searched} searched");
+    Ok(())
+}
+
+/// Short runs of narrow keys, which each side partly lacks, as a table's blocks have them.
+#[test]
+fn merging_finds_what_hashing_does() -> Result<()> {
+    let mut merged = 0;
+    for seed in 0..2000 {
+        let random = &mut StdRng::seed_from_u64(seed);
+        let (width, step) = (random.random_range(1..4), random.random_range(1..50));
+        let mut side = |most: usize| {
+            let ranges = Vec::from_iter((0..width).map(|_| {
+                let start = random.random_range(-3..3);
+                start..start + random.random_range(4..40)
+            }));
+            let count = random.random_range(1..most);
+            let mut value = |it: &std::ops::Range<i64>| random.random_range(it.clone()) * 40 * step;
+            let rows: Vec<Vec<i64>> =
+                (0..count).map(|_| ranges.iter().map(&mut value).collect()).collect();
+            let key = |nth: usize| Int32Array::from_iter(rows.iter().map(|it| it[nth] as i32));
+            (Vec::from_iter((0..width).map(|nth| Arc::new(key(nth)) as ArrayRef)), rows)
+        };
+        let ((ours, _), (mut theirs, mut their_rows)) = (side(400), side(2000));
+        put_in_order(&mut theirs, &mut their_rows, random);
+        let nulls = NullEquality::NullEqualsNothing;
+        let index = |arrival| KeyIndex::new(ours.clone(), nulls, arrival, &mut |_| Ok(()));
+        let (hashed, sorted) = (index(Arrival::Unordered)?, index(Arrival::Ordered)?);
+        let expected = hashed.find(&theirs)?.take_pairs(&hashed, usize::MAX);
+        let by_merging = merge(&sorted, &theirs, &their_rows)?;
+        merged += usize::from(by_merging.is_some() && !expected[0].is_empty());
+        for mut found in by_merging.into_iter().chain([sorted.find(&theirs)?]) {
+            assert_eq!(found.take_pairs(&sorted, usize::MAX), expected, "seed {seed}");
+        }
+    }
+    assert!(merged > 500, "{merged}");
     Ok(())
 }
 
@@ -114,7 +207,10 @@ fn an_index_gives_just_the_pairs_with_equal_keys_in_order() -> Result<()> {
 fn an_index_is_not_built_without_its_memory() {
     let keys: ArrayRef = Arc::new(Int64Array::from_iter_values(0..100));
     let refuse = &mut |_| resources_err!("there is none");
-    assert!(KeyIndex::new(vec![keys], NullEquality::NullEqualsNothing, refuse).is_err());
+    let nulls = NullEquality::NullEqualsNothing;
+    assert!(KeyIndex::new(vec![keys], nulls, Arrival::Unordered, refuse).is_err());
+    let sparse: ArrayRef = Arc::new(Int64Array::from(vec![0, 1 << 20]));
+    assert!(KeyIndex::new(vec![sparse], nulls, Arrival::Ordered, refuse).is_err());
 }
 
 #[test]

@@ -8,7 +8,7 @@ use datafusion::arrow::datatypes::SchemaRef;
 use datafusion::common::utils::memory::get_record_batch_memory_size;
 use datafusion::common::{NullEquality, Result};
 use datafusion::physical_expr::PhysicalExpr;
-use understudy_kernels::KeyIndex;
+use understudy_kernels::{Arrival, KeyIndex};
 use xxhash_rust::xxh3::Xxh3;
 
 pub struct RowIndex {
@@ -24,11 +24,12 @@ impl RowIndex {
         rows: RecordBatch,
         keys: Vec<ArrayRef>,
         nulls: NullEquality,
+        arrival: Arrival,
         reserve: &mut dyn FnMut(usize) -> Result<()>,
     ) -> Result<RowIndex> {
         let is_apart = |key: &&ArrayRef| !rows.columns().iter().any(|it| Arc::ptr_eq(it, key));
         let bytes = keys.iter().filter(is_apart).map(|key| key.get_array_memory_size()).sum();
-        let keys = KeyIndex::new(keys, nulls, reserve)?;
+        let keys = KeyIndex::new(keys, nulls, arrival, reserve)?;
         Ok(RowIndex { key_bytes: if keys.keeps_keys() { bytes } else { 0 }, rows, keys })
     }
 

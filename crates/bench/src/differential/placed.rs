@@ -22,6 +22,11 @@ const KEYS: &[&str] = &[
 
 impl Generator {
     pub fn joins_of_placed_rows(&mut self) -> Vec<Statement> {
+        // The second has long runs of a store, and keys too sparse for an array. So it is merged.
+        [(43, 1), (8, 600)].into_iter().flat_map(|it| self.joins_of_one_table(it)).collect()
+    }
+
+    fn joins_of_one_table(&mut self, (stores, spacing): (i32, i32)) -> Vec<Statement> {
         let table = format!("{}_placed", self.prefix);
         let defines = |text| Statement { effect: Effect::Defines, ..Statement::query(text) };
         let (layout, step) = (self.pick(LAYOUTS), self.random.within(1..=1000));
@@ -32,11 +37,18 @@ impl Generator {
                  /* layout */ DISTRIBUTED {layout}"
             )),
             defines(format!(
-                "INSERT INTO {table} SELECT i, nullif(i % 43, 7), \
-                 nullif(i * {step} % 1013 % 47, 9), i * i % 97 / 4.0 \
+                "INSERT INTO {table} SELECT i, nullif(i % {stores}, 7), \
+                 nullif(i * {step} % 1013 % 47, 9) * {spacing}, i * i % 97 / 4.0 \
                  FROM generate_series(1, 1800) i"
             )),
         ];
+        if spacing > 1 {
+            let gap = self.pick(&[3, 50, 2000]);
+            statements.extend([
+                defines(format!("DELETE FROM {table} WHERE id % {gap} = 0")),
+                defines(format!("UPDATE {table} SET amount = amount + 1 WHERE id % 61 = 0")),
+            ]);
+        }
         let (k, l) = (format!("{table} k"), format!("(SELECT * FROM {table} WHERE id < 1100) l"));
         let totals = "count(*), sum(k.id), sum(l.id % 7 * k.amount)";
         let mut queries = Vec::from_iter(KEYS.iter().map(|on| {

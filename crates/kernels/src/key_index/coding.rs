@@ -2,7 +2,8 @@
 //!
 //! Integers, dates, times and decimals are *packed* if their ranges allow: each key is a digit,
 //! counted from the least value that the indexed rows have. Equal codes then mean equal keys, and a
-//! value outside those ranges has no code. Any other keys are hashed.
+//! value outside those ranges has no code. The first key is the highest digit, so codes are in the
+//! order of their keys. Any other keys are hashed.
 
 use arrow::array::{Array, ArrayRef};
 use arrow::buffer::NullBuffer;
@@ -12,6 +13,7 @@ use datafusion_common::{NullEquality, Result, internal_err};
 use fearless_simd::{Level, dispatch};
 
 use super::filter;
+use super::sorted::LastKey;
 
 /// It is set in the code of a row that can match no other.
 pub(super) const NO_CODE: u64 = 1 << 63;
@@ -53,6 +55,7 @@ macro_rules! with_integers {
         Some($body)
     }};
 }
+pub(super) use with_integers;
 
 fn nulls_of(column: &ArrayRef) -> Option<NullBuffer> {
     column.logical_nulls().filter(|nulls| nulls.null_count() > 0)
@@ -96,12 +99,18 @@ impl Coding {
             limit = limit.checked_mul(radix).filter(|&limit| limit <= 1 << bits)?;
             Some(digit)
         };
-        let digits: Option<Vec<_>> = keys.iter().map(digit).collect();
+        let mut digits: Option<Vec<_>> = keys.iter().rev().map(digit).collect();
+        digits.iter_mut().for_each(|digits| digits.reverse());
         Coding { limit: if digits.is_some() { limit } else { 1 << bits }, digits, nulls }
     }
 
     pub fn is_packed(&self) -> bool {
         self.digits.is_some()
+    }
+
+    /// If they are packed.
+    pub fn last_key(&self) -> Option<LastKey> {
+        self.digits.as_ref()?.last().map(|it| LastKey { least: it.least, values: it.values })
     }
 
     /// What a [filter](super::filter) takes in place of packed codes, since it is quicker to make.
@@ -114,6 +123,7 @@ impl Coding {
         Some(sketches)
     }
 
+    /// Packed keys may lack their last, which then counts as its least value.
     pub fn codes(&self, keys: &[ArrayRef]) -> Result<Vec<u64>> {
         let mut codes = vec![0; keys[0].len()];
         let Some(digits) = &self.digits else {

@@ -3,24 +3,27 @@
 //! A row's keys become a [code](coding), which leads to the *first* row that has those keys: by an
 //! array if the codes are dense, and otherwise by [hashing](slots), behind a [filter]. If some key
 //! has several rows, each first row also has a list of them. So a search costs the same however
-//! many there are.
+//! many there are. For batches that are expected in order, sparse codes are [sorted] instead.
 //!
 //! Keys are equal as they are in SQL: the two zeros of a float are, and so are two NaNs.
 
 mod coding;
 mod filter;
 mod slots;
+mod sorted;
 
-use arrow::array::{ArrayRef, DynComparator, UInt32Array, make_comparator};
+use arrow::array::{Array, ArrayRef, DynComparator, UInt32Array, make_comparator};
 use arrow::compute::{SortOptions, take_arrays};
+use arrow::datatypes::DataType;
 use datafusion_common::utils::normalize_float_zero;
 use datafusion_common::{NullEquality, Result, resources_err};
 use understudy_values::checkpoint;
 
 use crate::{LISTED_AT_ONCE, select};
-use coding::{Coding, NO_CODE};
+use coding::{Coding, NO_CODE, with_integers};
 use filter::Filter;
 use slots::{Slots, row_bits};
+use sorted::Sorted;
 
 const NO_ROW: u32 = u32::MAX;
 /// Slots are numbered in 32 bits too.
@@ -32,6 +35,21 @@ const FREE_CODES: u64 = 1024;
 const CODES_PER_ROW: u64 = 8;
 /// The filter is used for a batch if it stops over half of so many of its rows.
 const SAMPLED_ROWS: usize = 64;
+
+/// How the rows that search an index are expected to come. No answer depends on it.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Arrival {
+    Unordered,
+    /// In the order of their keys, with the first the most significant.
+    Ordered,
+}
+
+/// All the keys of a batch but the last, once for each run of rows in which they do not change.
+pub struct Runs<'r> {
+    /// The row after each run. They ascend strictly, from above zero to the batch's end.
+    pub ends: &'r [u32],
+    pub keys: &'r [ArrayRef],
+}
 
 pub struct KeyIndex {
     coding: Coding,
@@ -46,21 +64,23 @@ enum Directory {
     /// The first row of each code, and then one element that has none.
     Array(Vec<u32>),
     Hashed(Slots, Filter),
+    Sorted(Sorted),
 }
 
-/// The rows of first row `n` are `rows[starts[n]..starts[n + 1]]`, in order. Some padding follows
-/// the last.
+/// The rows of list `n` are `rows[starts[n]..starts[n + 1]]`, in order. Some padding follows the
+/// last. A list has the number of its first row, or the position of its code if those are sorted.
 struct Duplicates {
     starts: Vec<u32>,
     rows: Vec<u32>,
 }
 
 /// The rows of a batch whose keys are in an index.
+#[derive(Debug, PartialEq)]
 pub struct Found {
     /// They ascend.
     rows: Vec<u32>,
-    /// For each, the first indexed row that has its keys.
-    firsts: Vec<u32>,
+    /// For each, the number of the list of indexed rows that have its keys.
+    lists: Vec<u32>,
     /// How many of them have had all their pairs taken, and how many the next has had.
     taken: (usize, usize),
 }
@@ -88,15 +108,17 @@ impl KeyIndex {
     pub fn new(
         keys: Vec<ArrayRef>,
         nulls: NullEquality,
+        arrival: Arrival,
         reserve: &mut dyn FnMut(usize) -> Result<()>,
     ) -> Result<KeyIndex> {
-        KeyIndex::with_code_bits(keys, nulls, reserve, NO_CODE.ilog2() - 1)
+        KeyIndex::with_code_bits(keys, nulls, arrival, reserve, NO_CODE.ilog2() - 1)
     }
 
     /// With few bits, different keys often have one code. That is only of use to tests.
     pub fn with_code_bits(
         keys: Vec<ArrayRef>,
         nulls: NullEquality,
+        arrival: Arrival,
         reserve: &mut dyn FnMut(usize) -> Result<()>,
         bits: u32,
     ) -> Result<KeyIndex> {
@@ -108,6 +130,13 @@ impl KeyIndex {
         let coding = Coding::new(&keys, nulls, bits.min(u64::BITS - row_bits(count)));
         let is_dense =
             coding.is_packed() && coding.limit <= FREE_CODES + CODES_PER_ROW * count as u64;
+        if arrival == Arrival::Ordered && coding.is_packed() && !is_dense {
+            reserve(Sorted::max_bytes(count))?;
+            let (sorted, lists) = Sorted::new(coding.codes(&keys)?, coding.limit)?;
+            let (distinct_keys, duplicates) = (sorted.len(), Some(lists));
+            let directory = Directory::Sorted(sorted);
+            return Ok(KeyIndex { coding, directory, keys: None, distinct_keys, duplicates });
+        }
         let mut directory = if is_dense {
             reserve((coding.limit as usize + count) * size_of::<u32>())?;
             Directory::Array(vec![NO_ROW; coding.limit as usize + 1])
@@ -147,11 +176,17 @@ impl KeyIndex {
         self.keys.is_some()
     }
 
+    /// Whether it can [merge](Self::merge).
+    pub fn is_sorted(&self) -> bool {
+        matches!(self.directory, Directory::Sorted(_))
+    }
+
     /// What it takes, apart from those.
     pub fn bytes(&self) -> usize {
         let directory = match &self.directory {
             Directory::Array(firsts) => size_of_val(&**firsts),
             Directory::Hashed(slots, filter) => slots.bytes() + filter.bytes(),
+            Directory::Sorted(sorted) => sorted.bytes(),
         };
         let of_lists = |it: &Duplicates| size_of_val(&*it.starts) + size_of_val(&*it.rows);
         directory + self.duplicates.as_ref().map_or(0, of_lists)
@@ -159,7 +194,7 @@ impl KeyIndex {
 
     pub fn find(&self, keys: &[ArrayRef]) -> Result<Found> {
         if self.is_empty() {
-            return Ok(Found::among(Vec::new(), Vec::new()));
+            return Ok(Found::none());
         }
         let (slots, filter) = match &self.directory {
             Directory::Array(firsts) => {
@@ -168,6 +203,7 @@ impl KeyIndex {
                 return Ok(Found::among((0..codes.len() as u32).collect(), firsts.collect()));
             }
             Directory::Hashed(slots, filter) => (slots, filter),
+            Directory::Sorted(sorted) => return Ok(sorted.find(&self.coding.codes(keys)?)),
         };
         let (rows, codes) = self.candidates(keys, filter)?;
         let mut firsts = slots.find(&codes);
@@ -180,6 +216,20 @@ impl KeyIndex {
             }
         }
         Ok(Found::among(rows, firsts))
+    }
+
+    /// Finds the same as [`find`](Self::find), and sooner. Gives `None` unless the index is sorted,
+    /// the batch is in order, and its `last` key has no nulls.
+    pub fn merge(&self, Runs { ends, keys }: Runs<'_>, last: &ArrayRef) -> Result<Option<Found>> {
+        assert_eq!(ends.last(), Some(&(last.len() as u32)), "the runs cover the batch");
+        let (Directory::Sorted(sorted), Some(digit), 0) =
+            (&self.directory, self.coding.last_key(), last.null_count())
+        else {
+            return Ok(None);
+        };
+        let prefixes =
+            if keys.is_empty() { vec![0; ends.len()] } else { self.coding.codes(keys)? };
+        Ok(with_integers!(last, values => sorted.merge(ends, &prefixes, values, digit)).flatten())
     }
 
     /// The rows that may have matches, and their codes.
@@ -204,13 +254,12 @@ impl KeyIndex {
         Ok(((0..count as u32).collect(), codes))
     }
 
-    /// The rows that have the keys of this first row.
     #[inline]
-    fn rows_like<'i>(&'i self, first: &'i u32) -> &'i [u32] {
+    fn rows_of<'i>(&'i self, list: &'i u32) -> &'i [u32] {
         let Some(Duplicates { starts, rows }) = &self.duplicates else {
-            return std::slice::from_ref(first);
+            return std::slice::from_ref(list);
         };
-        &rows[starts[*first as usize] as usize..starts[*first as usize + 1] as usize]
+        &rows[starts[*list as usize] as usize..starts[*list as usize + 1] as usize]
     }
 }
 
@@ -239,6 +288,7 @@ impl Directory {
                     }
                 }
             }
+            Directory::Sorted(_) => unreachable!("it is made whole"),
         }
     }
 }
@@ -263,13 +313,17 @@ impl Duplicates {
 }
 
 impl Found {
-    fn among(mut rows: Vec<u32>, mut firsts: Vec<u32>) -> Found {
-        if firsts.contains(&NO_ROW) {
-            let kept = select(rows.len(), |nth| firsts[nth] != NO_ROW);
+    fn none() -> Found {
+        Found::among(Vec::new(), Vec::new())
+    }
+
+    fn among(mut rows: Vec<u32>, mut lists: Vec<u32>) -> Found {
+        if lists.contains(&NO_ROW) {
+            let kept = select(rows.len(), |nth| lists[nth] != NO_ROW);
             let pick = |all: &[u32]| kept.iter().map(|&nth| all[nth as usize]).collect();
-            (rows, firsts) = (pick(&rows), pick(&firsts));
+            (rows, lists) = (pick(&rows), pick(&lists));
         }
-        Found { rows, firsts, taken: (0, 0) }
+        Found { rows, lists, taken: (0, 0) }
     }
 
     /// The rows that have pairs which have not been taken.
@@ -286,9 +340,9 @@ impl Found {
     /// Marks every indexed row that matches. Nothing else may have set any of `is_matched`, so that
     /// each key's rows need be visited only once.
     pub fn mark_matches(&self, index: &KeyIndex, is_matched: &mut [bool]) {
-        for first in &self.firsts {
-            if index.duplicates.is_none() || !is_matched[*first as usize] {
-                index.rows_like(first).iter().for_each(|&row| is_matched[row as usize] = true);
+        for rows in self.lists.iter().map(|list| index.rows_of(list)) {
+            if index.duplicates.is_none() || !is_matched[rows[0] as usize] {
+                rows.iter().for_each(|&row| is_matched[row as usize] = true);
             }
         }
     }
@@ -299,14 +353,14 @@ impl Found {
         let (start, count) = (self.taken.0, self.rows().len().min(most));
         let Some(Duplicates { starts, rows }) = &index.duplicates else {
             self.taken.0 += count;
-            return [&self.firsts, &self.rows].map(|all| all[start..][..count].to_vec());
+            return [&self.lists, &self.rows].map(|all| all[start..][..count].to_vec());
         };
         let [mut ours, mut theirs] =
             [(); 2].map(|()| Vec::with_capacity(2 * count + LISTED_AT_ONCE));
-        let list_of = |&first: &u32| [first, first + 1].map(|it| starts[it as usize] as usize);
+        let list_of = |&list: &u32| [list, list + 1].map(|it| starts[it as usize] as usize);
         // Looking for all the lists first lets those misses overlap.
-        for firsts in self.firsts[start..].chunks(most.clamp(1, crate::ROWS_FETCHED)) {
-            for [begin, end] in Vec::from_iter(firsts.iter().map(list_of)) {
+        for lists in self.lists[start..].chunks(most.clamp(1, crate::ROWS_FETCHED)) {
+            for [begin, end] in Vec::from_iter(lists.iter().map(list_of)) {
                 let (nth, given) = self.taken;
                 let (begin, row, before) = (begin + given, self.rows[nth], ours.len());
                 let fitting = (end - begin).min(most - before);

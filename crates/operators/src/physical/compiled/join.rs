@@ -16,6 +16,7 @@ use datafusion::physical_plan::joins::utils::{ColumnIndex, JoinFilter, build_joi
 use datafusion::physical_plan::joins::{CrossJoinExec, HashJoinExec, NestedLoopJoinExec};
 use understudy_budget::uncounted;
 use understudy_host::miniature::scaled;
+use understudy_kernels::Arrival;
 use understudy_values::held_bytes;
 
 use super::MAX_CONSTANT_BYTES;
@@ -155,7 +156,8 @@ impl Join {
     }
 
     fn index_of(&self, rows: &RecordBatch, side: usize) -> Result<Arc<RowIndex>> {
-        RowIndex::new(rows.clone(), self.keys_of(rows, side)?, self.nulls, &mut |_| Ok(()))
+        let keys = self.keys_of(rows, side)?;
+        RowIndex::new(rows.clone(), keys, self.nulls, Arrival::Unordered, &mut |_| Ok(()))
             .map(Arc::new)
     }
 

@@ -22,6 +22,7 @@ use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, stream};
 use understudy_budget::uncounted;
 use understudy_dispatch::{Batches, BroadcastHash, unshared};
 use understudy_host::miniature::Shortcut;
+use understudy_kernels::Arrival;
 use understudy_placement::SliceId;
 use understudy_values::checkpoint;
 
@@ -95,7 +96,8 @@ impl Left {
             uncounted(|| {
                 let rows = concat_batches(&schema, &batches)?;
                 let keys = columns_for(&keys, &rows)?;
-                let index = Arc::new(RowIndex::new(rows, keys, pairing.nulls, &mut |_| Ok(()))?);
+                let (nulls, arrival) = (pairing.nulls, Arrival::Unordered);
+                let index = Arc::new(RowIndex::new(rows, keys, nulls, arrival, &mut |_| Ok(()))?);
                 environment.hash_tables().insert(name, HashTable::OfRows(index.clone()));
                 Ok(Left::kept(index))
             })
@@ -136,6 +138,7 @@ impl Left {
             }
         }
         drop(batches);
+        let arrival = divider.arrival();
         let (slices, mut pieces) = divider.finish();
         // The parts of a column are freed once every piece has made it whole.
         for (column, expression) in held.iter().enumerate() {
@@ -147,6 +150,7 @@ impl Left {
                 }];
             }
         }
+        let is_divided = slices.is_some();
         let mut rows_left: usize = pieces.iter().map(|piece| piece[0][0].len()).sum();
         let mut indexing = |piece: Vec<Vec<ArrayRef>>| {
             let held = Vec::from_iter(piece.into_iter().flatten());
@@ -161,7 +165,11 @@ impl Left {
             let memory = memory.split(share as usize);
             rows_left -= count;
             async move {
-                let index = RowIndex::new(rows?, keys, nulls, &mut |it| memory.try_grow(it))?;
+                let index =
+                    RowIndex::new(rows?, keys, nulls, arrival, &mut |it| memory.try_grow(it))?;
+                if is_divided {
+                    index.rows.columns().iter().for_each(bring_into_cache);
+                }
                 memory.resize(index.bytes().min(memory.size()));
                 Ok(Built {
                     index: Arc::new(index),
@@ -177,6 +185,15 @@ impl Left {
                 Left::BySlice(slices.into_iter().zip(pieces).collect())
             }
         })
+    }
+}
+
+/// A piece's rows were put together long before their slice is read, and will be taken at random.
+/// Reading them in order first lets the processor fetch ahead.
+fn bring_into_cache(column: &ArrayRef) {
+    const LINE_BYTES: usize = 64;
+    if let Some(values) = column.to_data().buffers().first() {
+        std::hint::black_box(values.iter().step_by(LINE_BYTES).fold(0, |all, byte| all ^ byte));
     }
 }
 

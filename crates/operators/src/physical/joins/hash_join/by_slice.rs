@@ -16,8 +16,10 @@ use datafusion::execution::TaskContext;
 use datafusion::physical_expr::expressions::Column;
 use understudy_dispatch::{Shuffle, Skew, Sorter};
 use understudy_host::miniature::{Shortcut, scaled};
+use understudy_kernels::Arrival;
 use understudy_placement::{Hashing, SliceId};
 
+use super::merging::arrival_of;
 use crate::environment::provided;
 use crate::physical::joins::pairing::{Pairing, is_stored_as_compared};
 use crate::physical::reading::steps::stored_column;
@@ -31,6 +33,7 @@ pub(super) struct Placing {
     /// Which of the join's keys make the table's distribution key.
     keys: Vec<usize>,
     hashing: Hashing,
+    arrival: Arrival,
     running: Arc<RunningTask>,
 }
 
@@ -52,7 +55,8 @@ impl Placing {
         let key =
             |&wanted: &usize| stored.iter().position(|it| it.is_some_and(|it| it.1 == wanted));
         let keys = scan.table.distribution.iter().map(key).collect::<Option<Vec<_>>>()?;
-        (!keys.is_empty()).then(|| Placing { keys, hashing: Hashing::of(&scan.table), running })
+        let (hashing, arrival) = (Hashing::of(&scan.table), arrival_of(pairing, &sides[1]));
+        (!keys.is_empty()).then_some(Placing { keys, hashing, arrival, running })
     }
 
     fn slices(&self) -> Vec<SliceId> {
@@ -113,6 +117,13 @@ impl<'k> Divider<'k> {
             }
         }
         Ok(())
+    }
+
+    /// How right rows will come to each piece. An undivided one is passed by each slice in turn, so
+    /// merging would go through it many times.
+    pub fn arrival(&self) -> Arrival {
+        let placing = self.placing.as_ref().filter(|_| self.divided.is_some());
+        placing.map_or(Arrival::Unordered, |it| it.arrival)
     }
 
     /// The slices with a piece for each, or else one piece of all the rows.

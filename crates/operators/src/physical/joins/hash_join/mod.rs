@@ -3,7 +3,8 @@
 //! The left side is [built](build) into an index, and the right [streams past it](probe). All the
 //! runs of one node share that index, so a task may run it on each of its threads, or for each of
 //! its segments. Rows come in the order of the right side's, and then any left rows that are given
-//! alone. A large left side may have an index for [each slice](by_slice) of the right.
+//! alone. A large left side may have an index for [each slice](by_slice) of the right, which is
+//! [merged](merging) with it if the right is stored in the order of the keys.
 //!
 //! A left side that does not fit in memory fails the attempt. The next one joins it [in
 //! pieces](super::spilled_join).
@@ -11,6 +12,7 @@
 mod build;
 mod by_slice;
 mod hoisting;
+mod merging;
 mod probe;
 mod searching;
 
@@ -66,7 +68,7 @@ pub(crate) struct HashJoin {
 impl HashJoin {
     /// Does over `inputs` what `join` does, which is DataFusion's hash join.
     pub fn standing_in_for(join: &Plan, inputs: Vec<Plan>) -> Plan {
-        let pairing = Arc::new(Pairing::of(join));
+        let pairing = Arc::new(merging::in_stored_order(Pairing::of(join), &inputs[1]));
         let is_fixed = !pairing.on.iter().any(|(key, _)| is_volatile(key));
         let broadcast = GatewayBroadcast::of(&inputs[0]).filter(|it| is_fixed && !it.once);
         let broadcast = broadcast.and_then(|it| match it.payload {

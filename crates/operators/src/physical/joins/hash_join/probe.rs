@@ -20,6 +20,7 @@ use understudy_storage::Chosen;
 use understudy_values::checkpoint;
 
 use super::build::{Built, Left, batch_of};
+use super::merging::merged;
 use crate::physical::bounds::sort_memory::cut;
 use crate::physical::joins::pairing::{Pairing, Taken};
 use crate::physical::reading::rows::{Rows, can_compute};
@@ -179,9 +180,15 @@ impl Run {
 
     /// What the join needs of a block, unless that is nothing.
     fn search_block(&self, left: &Built, mut rows: Rows) -> Result<Option<(RecordBatch, Found)>> {
-        let keys = self.keys.iter().map(|key| rows.evaluate(key)?.into_array());
-        let keys = keys.collect::<Result<Vec<_>>>()?;
-        let (mut found, mut matching) = (left.index.keys.find(&keys)?, None);
+        let (index, mut matching) = (&left.index.keys, None);
+        let (mut found, keys) = match merged(index, &self.keys, &rows)? {
+            Some(found) => (found, Vec::new()),
+            None => {
+                let keys = self.keys.iter().map(|key| rows.evaluate(key)?.into_array());
+                let keys = keys.collect::<Result<Vec<_>>>()?;
+                (index.find(&keys)?, keys)
+            }
+        };
         if !self.pairing.gives_alone(1, false) && found.rows().len() < rows.len() {
             if found.rows().is_empty() {
                 return Ok(None);
@@ -193,9 +200,9 @@ impl Run {
                 return Ok(Arc::new(NullArray::new(rows.len())));
             }
             let is_it = |key: &Expression| key.downcast_ref().map(Column::index) == Some(column);
-            match (self.keys.iter().position(is_it), &matching) {
-                (Some(nth), Some(matching)) => Ok(matching.pick_array(&keys[nth])),
-                (Some(nth), None) => Ok(keys[nth].clone()),
+            match (self.keys.iter().position(is_it).and_then(|nth| keys.get(nth)), &matching) {
+                (Some(key), Some(matching)) => Ok(matching.pick_array(key)),
+                (Some(key), None) => Ok(key.clone()),
                 (None, _) => rows.array(column),
             }
         };
