@@ -100,6 +100,17 @@ impl Chosen {
         match &among.mask {
             Some(mask) if self.is_range() => Chosen::masked(start, mask.clone()),
             _ if self.is_range() && self.span.start == 0 => among.clone(),
+            // Counting the few gaps before each spares listing the many rows.
+            _ if let Some(gaps) = self.gaps().filter(|_| among.mask.is_none()) => {
+                let mut gaps = gaps.rows().iter().peekable();
+                let mut offset = self.span.start as u32;
+                Chosen::listed(Vec::from_iter(among.rows().iter().map(|nth| {
+                    while gaps.next_if(|&&gap| gap <= nth + offset).is_some() {
+                        offset += 1;
+                    }
+                    nth + offset
+                })))
+            }
             _ => Chosen::listed(among.pick(self.rows())),
         }
     }
