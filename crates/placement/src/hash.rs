@@ -5,6 +5,7 @@
 
 use arrow::array::{Array, ArrayRef, AsArray};
 use arrow::datatypes::{ArrowPrimitiveType, DataType, Date32Type, Int32Type, Int64Type};
+use fearless_simd::{Level, dispatch};
 use serde::{Deserialize, Serialize};
 use understudy_rows::{Value, ValueError, value_at};
 use xxhash_rust::xxh3::xxh3_64;
@@ -86,7 +87,12 @@ fn absorb_integers<T: ArrowPrimitiveType<Native: Into<i64>>>(
 ) {
     let column = column.as_primitive::<T>();
     if column.null_count() == 0 {
-        absorb_all(states, column.values().iter().map(|&integer| integer.into() as u64));
+        let each = states.iter_mut().zip(&column.values()[..]);
+        dispatch!(Level::new(), _ => {
+            for (state, &integer) in each {
+                *state = absorb(*state, integer.into() as u64);
+            }
+        });
     } else {
         absorb_all(
             states,
@@ -100,6 +106,7 @@ fn absorb_all(states: &mut [u64], words: impl Iterator<Item = u64>) {
 }
 
 /// Mixes a word into the hash with SplitMix64's finalizer, so that consecutive keys are scattered.
+#[inline(always)]
 fn absorb(state: u64, word: u64) -> u64 {
     let mut mixed = (state ^ word).wrapping_add(0x9e37_79b9_7f4a_7c15);
     mixed = (mixed ^ (mixed >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);

@@ -8,6 +8,7 @@
 use std::ops::Range;
 
 use arrow::buffer::{Buffer, MutableBuffer};
+use fearless_simd::{Level, dispatch};
 use prost::encoding::{decode_varint, encode_varint};
 
 use super::columns::Run;
@@ -56,16 +57,18 @@ macro_rules! with_type {
 #[allow(clippy::unnecessary_cast, reason = "each cast is needless for just one of the types")]
 impl Integers {
     pub fn new(width: usize, bytes: Buffer, count: Count) -> Integers {
-        let [least, greatest] = with_type!(T of width, {
-            let values = bytes.as_chunks().0.iter().map(|it| T::from_le_bytes(*it));
-            let widen = |[least, greatest]: [T; 2], it: T| [least.min(it), greatest.max(it)];
-            values.fold([T::MAX, T::MIN], widen).map(|it| it as i128)
-        });
-        let bits = u128::BITS - greatest.abs_diff(least).leading_zeros();
+        let (least, greatest, all_fit) = with_type!(T of width, dispatch!(Level::new(), _ => {
+            let (mut least, mut greatest, mut all_fit) = (i64::MAX, i64::MIN, true);
+            for value in bytes.as_chunks().0.iter().map(|it| T::from_le_bytes(*it)) {
+                (least, greatest) = (least.min(value as i64), greatest.max(value as i64));
+                all_fit &= value as i64 as T == value;
+            }
+            (least, greatest, all_fit)
+        }));
+        let bits = u64::BITS - greatest.abs_diff(least).leading_zeros();
         let bits = if count == Count::OneForEachRow { bits } else { bits.max(u8::BITS) };
-        let fits = |value: i128| i64::try_from(value).ok();
         let is_shorter = bits <= MAX_BITS && bits < 8 * width as u32;
-        let packing = fits(greatest).and(fits(least)).filter(|_| is_shorter).map(|it| (it, bits));
+        let packing = (all_fit && is_shorter).then_some((least, bits));
         Integers { width, bytes, packing }
     }
 
