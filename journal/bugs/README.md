@@ -362,6 +362,7 @@ issues](../../docs/known-issues.md).
 
 | what happened |
 | --- |
+| [`VACUUM FULL` left keys in rollups, defaults in checkpoints and rows in seeds](erasure-leaves-three-traces.md) |
 | [A user who had only a view could lock its whole table](view-lets-locks-escalate.md) |
 | [One user's idle cursors filled a node, and others got `53200`](idle-scans-fill-a-node.md) |
 | [Compaction gathered wide rows into ever larger segments](compaction-gathers-wide-rows.md) |

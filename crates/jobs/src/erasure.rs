@@ -35,7 +35,7 @@ pub async fn erase(
             Hindrance::Snapshot => {
                 "pg_stat_activity shows it. Set lock_timeout to wait for longer."
             }
-            Hindrance::Resize => "Run it again once that has ended.",
+            Hindrance::Resize => "Wait for it. If it was interrupted, run resize again first.",
             Hindrance::Worker(..) => "Run it again once that has been mended.",
         };
         let message = format!("the rows have not been erased, because {hindrance}");

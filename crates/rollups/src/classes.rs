@@ -9,11 +9,12 @@
 //! [`Classes::suit`] tests that on the lookup itself. A value that is in no class represents
 //! itself, so a product that is added later changes nothing.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::hash::Hash;
 
 use foldhash::fast::FixedState;
 use serde::{Deserialize, Serialize};
+use understudy_rows::TableId;
 use xxhash_rust::xxh3::Xxh3;
 
 /// What a [`Lookup`] gives for a key whose rows are dropped.
@@ -45,6 +46,8 @@ pub struct Classes {
     /// The least integer of each class.
     representatives: Vec<i64>,
     name: u128,
+    /// The tables whose keys and labels have shaped it, and which it therefore tells about.
+    sources: BTreeSet<TableId>,
 }
 
 /// How some classes fit a lookup.
@@ -74,6 +77,10 @@ impl Classes {
         self.name
     }
 
+    pub(crate) fn sources(&self) -> impl Iterator<Item = TableId> {
+        self.sources.iter().copied()
+    }
+
     fn keys(&self) -> impl Iterator<Item = i64> {
         (0..self.class_of.len() as i64).map(|above| self.least + above)
     }
@@ -100,8 +107,11 @@ impl Classes {
     }
 
     /// Classes that suit the lookup, and whatever these suit if that does not make them too many.
-    pub(crate) fn refined(&self, lookup: &dyn Lookup) -> Option<Classes> {
-        self.split_by(lookup).or_else(|| Classes::default().split_by(lookup))
+    /// The lookup is in one of the `tables`.
+    pub(crate) fn refined(&self, lookup: &dyn Lookup, tables: &[TableId]) -> Option<Classes> {
+        let mut classes = self.split_by(lookup).or_else(|| Classes::default().split_by(lookup))?;
+        classes.sources.extend(tables);
+        Some(classes)
     }
 
     fn split_by(&self, lookup: &dyn Lookup) -> Option<Classes> {
@@ -133,7 +143,8 @@ impl Classes {
         }
         let mut name = Xxh3::new();
         (least, &class_of).hash(&mut name);
-        Some(Classes { least, class_of, representatives, name: name.digest128() })
+        let (name, sources) = (name.digest128(), self.sources.clone());
+        Some(Classes { least, class_of, representatives, name, sources })
     }
 }
 
@@ -162,7 +173,7 @@ mod tests {
     }
 
     fn by_category() -> Classes {
-        Classes::default().refined(&By([-500, 499], category)).unwrap()
+        Classes::default().refined(&By([-500, 499], category), &[]).unwrap()
     }
 
     #[test]
@@ -187,20 +198,20 @@ mod tests {
         assert_eq!(classes.fit(&By([-510, 600], category)), Fit::Good);
         let grown = By([-510, 700], category);
         assert_eq!(classes.fit(&grown), Fit::Outgrown);
-        let refined = classes.refined(&grown).unwrap();
+        let refined = classes.refined(&grown, &[]).unwrap();
         assert_eq!((refined.fit(&grown), refined.representatives().len()), (Fit::Good, 4));
     }
 
     #[test]
     fn refined_classes_suit_both_lookups_unless_they_would_be_too_many() {
         let (by_size, by_brand) = (By([-500, 499], |key| (key > 0).into()), |key| key as u32 / 4);
-        let both = by_category().refined(&by_size).unwrap();
+        let both = by_category().refined(&by_size, &[]).unwrap();
         assert!(both.suit(&by_size) && both.suit(&By([-500, 499], category)));
         assert_eq!(both.representatives().len(), 8);
-        let wide = Classes::default().refined(&By([0, 3999], category)).unwrap();
-        let anew = wide.refined(&By([0, 3999], by_brand)).unwrap();
+        let wide = Classes::default().refined(&By([0, 3999], category), &[]).unwrap();
+        let anew = wide.refined(&By([0, 3999], by_brand), &[]).unwrap();
         assert_eq!(anew.representatives().len(), 1000);
-        assert!(wide.refined(&By([0, 3999], |key| key as u32)).is_none());
-        assert!(wide.refined(&By([i64::MAX - 9, i64::MAX], category)).is_some());
+        assert!(wide.refined(&By([0, 3999], |key| key as u32), &[]).is_none());
+        assert!(wide.refined(&By([i64::MAX - 9, i64::MAX], category), &[]).is_some());
     }
 }

@@ -33,7 +33,7 @@ pub struct Definition {
 }
 
 /// A column of integers that queries only look up in another table.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Labelled {
     /// That of the rollup's own table.
     pub column: ColumnId,
@@ -42,6 +42,8 @@ pub struct Labelled {
     /// A hash of the column and of what is looked up by it. Rollups share the classes of a kind.
     /// That saves work, and no answer depends on it.
     pub kind: u128,
+    /// The tables in which it is looked up.
+    pub tables: Vec<TableId>,
 }
 
 /// Why there are no groups.

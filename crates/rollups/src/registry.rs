@@ -6,6 +6,7 @@
 //! the old ones still give right answers, it serves until its successor has been made.
 
 use std::collections::BTreeMap;
+use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -60,6 +61,7 @@ struct State {
     fits: BTreeMap<(u128, u128), Fit>,
     /// Their files have yet to be deleted.
     replaced: Vec<Arc<Rollup>>,
+    erasures: u64,
 }
 
 struct Kept {
@@ -106,6 +108,21 @@ impl Kept {
 
     fn is_automatic(&self) -> bool {
         self.rollup.definition.view.is_none()
+    }
+
+    fn both(&self) -> impl Iterator<Item = &Arc<Rollup>> {
+        self.successor.iter().chain([&self.rollup])
+    }
+}
+
+impl State {
+    /// Takes out these rollups, and those that have been replaced.
+    fn take_unwanted(&mut self, is_unwanted: impl Fn(&Kept) -> bool) -> Vec<Arc<Rollup>> {
+        let mut unwanted = std::mem::take(&mut self.replaced);
+        for (_, kept) in self.kept.extract_if(.., |_, kept| is_unwanted(kept)) {
+            unwanted.extend(kept.both().cloned());
+        }
+        unwanted
     }
 }
 
@@ -208,14 +225,17 @@ impl Rollups {
         query: u64,
         fit: Fit,
     ) -> Option<Arc<Rollup>> {
+        // Classes that were taken before an erasure must not be put back after it.
+        let erasures = self.state.lock().erasures;
+        let lock_unless_erased = || Some(self.state.lock()).filter(|it| it.erasures == erasures);
         let mut all = Vec::new();
         for (labelled, lookups) in definition.labelled.iter().zip(lookups) {
             let latest = self.state.lock().latest.get(&labelled.kind).cloned();
             let mut classes = latest.unwrap_or_default();
             for &lookup in lookups {
                 if self.fit(&classes, lookup) != Fit::Good {
-                    classes = Arc::new(classes.refined(lookup)?);
-                    let latest = &mut self.state.lock().latest;
+                    classes = Arc::new(classes.refined(lookup, &labelled.tables)?);
+                    let latest = &mut lock_unless_erased()?.latest;
                     with_room(latest, MAX_KINDS).insert(labelled.kind, classes.clone());
                 }
             }
@@ -223,7 +243,7 @@ impl Rollups {
         }
         let (key, names) = (key_of(definition), Vec::from_iter(all.iter().map(|it| it.name())));
         let rollup = Arc::new(Rollup::new(&self.home, definition.clone(), all));
-        let state = &mut *self.state.lock();
+        let state = &mut *lock_unless_erased()?;
         let former = state.kept.get(&key).map(|it| it.rollup.clone());
         if former.as_ref().is_some_and(|it| it.name == rollup.name) {
             return former;
@@ -293,23 +313,19 @@ impl Rollups {
             let is_outmoded = |view: TableId| latest_uses[&view] > kept.last_used;
             kept.rollup.definition.view.is_none_or(is_outmoded) && kept.last_used.elapsed() > limit
         };
-        let is_unwanted = |_: &Key, kept: &mut Kept| {
+        let is_unwanted = |kept: &Kept| {
             let Definition { table, view, .. } = *kept.rollup.definition;
             let is_first = longest_idle == Some(kept.last_used);
             [table].into_iter().chain(view).any(&is_dropped)
                 || is_idle(kept, if is_first { MAX_IDLE_WHEN_FULL } else { MAX_IDLE })
         };
-        let mut unwanted = std::mem::take(&mut state.replaced);
-        for (_, Kept { rollup, successor, .. }) in state.kept.extract_if(.., is_unwanted) {
-            unwanted.extend(successor.into_iter().chain([rollup]));
-        }
+        let mut unwanted = state.take_unwanted(is_unwanted);
         let mut kept = Vec::new();
         for it in state.kept.values_mut() {
             let ready = it.successor.take_if(|it| it.has_had_pass.load(Relaxed));
             unwanted.extend(ready.map(|ready| std::mem::replace(&mut it.rollup, ready)));
-            let (both, is_idle) =
-                (it.successor.iter().chain([&it.rollup]), is_idle(it, MAX_IDLE_WITH_UPKEEP));
-            kept.extend(both.map(|rollup| (rollup.clone(), is_idle)));
+            let is_idle = is_idle(it, MAX_IDLE_WITH_UPKEEP);
+            kept.extend(it.both().map(|rollup| (rollup.clone(), is_idle)));
         }
         drop(state);
         unwanted.iter().for_each(|rollup| rollup.delete());
@@ -318,6 +334,29 @@ impl Rollups {
             rollup.stretches().into_iter().for_each(|stretch| rollup.forget(stretch));
         }
         kept.into_iter().map(|(rollup, is_idle)| Pass::new(rollup, is_idle)).collect()
+    }
+
+    /// Deletes whatever tells of the rows of some tables: their own rollups, and those of other
+    /// tables whose classes came from looking them up.
+    pub fn erase(&self, is_erased: impl Fn(TableId) -> bool) {
+        let has_erased = |classes: &Arc<Classes>| classes.sources().any(&is_erased);
+        let mut state = self.state.lock();
+        state.erasures += 1;
+        state.latest.retain(|_, classes| !has_erased(classes));
+        let unwanted = state.take_unwanted(|kept| {
+            is_erased(kept.rollup.definition.table)
+                || kept.both().flat_map(|it| &it.classes).any(has_erased)
+        });
+        drop(state);
+        unwanted.iter().for_each(|rollup| rollup.delete());
+    }
+
+    /// Keeps a loss of power from bringing deleted files back.
+    pub async fn sync_deletions(&self) -> io::Result<()> {
+        match self.home.host.disk.sync_directory(FOLDER).await {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+            synced => synced,
+        }
     }
 
     /// What there is to tell of each.

@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, OnceLock};
 
 use arrow::array::RecordBatch;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 use tokio::sync::Notify;
 use understudy_host::miniature::{Shortcut, scaled};
 use understudy_host::{Bug, Host, probe};
@@ -66,6 +66,8 @@ pub(crate) struct Rollup {
     home: Arc<Home>,
     grouper: OnceLock<Option<Arc<dyn Grouper>>>,
     index: Mutex<Index>,
+    /// Whoever writes a file holds it, so that none appears after the deletion.
+    is_deleted: RwLock<bool>,
 }
 
 #[derive(Default)]
@@ -73,7 +75,6 @@ struct Index {
     files: BTreeMap<u128, Filed>,
     being_made: BTreeSet<u128>,
     is_defined_on_disk: bool,
-    is_dropped: bool,
 }
 
 /// What a reader can have of a stretch without any work.
@@ -110,7 +111,8 @@ impl Rollup {
         let mut name = Xxh3::new();
         (definition.table, definition.fingerprint).hash(&mut name);
         classes.iter().for_each(|classes| classes.name().hash(&mut name));
-        let (demand, bands, is_ordered, has_had_pass, grouper, index) = Default::default();
+        let (demand, bands, is_ordered, has_had_pass, grouper, index, is_deleted) =
+            Default::default();
         let (name, home) = (name.digest128(), home.clone());
         Rollup {
             definition,
@@ -123,6 +125,7 @@ impl Rollup {
             home,
             grouper,
             index,
+            is_deleted,
         }
     }
 
@@ -331,6 +334,10 @@ impl Rollup {
 
     /// Without `groups`, the file says that the stretch has been refused any.
     fn write(&self, name: u128, stretch: &[Segment], groups: Option<&Groups>) {
+        let is_deleted = self.is_deleted.read();
+        if *is_deleted {
+            return;
+        }
         let (disk, build) = (&*self.home.host.disk, self.home.store.settings().build);
         if !std::mem::replace(&mut self.index.lock().is_defined_on_disk, true) {
             let body = files::encode_definition(&self.definition, &self.classes);
@@ -354,12 +361,9 @@ impl Rollup {
             return;
         };
         self.spend(filed.bytes, 0);
-        let outdated = match index.is_dropped {
-            true => Some(filed),
-            false => match index.files.insert(name, filed) {
-                Some(former) if former == filed => return self.spend(0, former.bytes),
-                former => former,
-            },
+        let outdated = match index.files.insert(name, filed) {
+            Some(former) if former == filed => return self.spend(0, former.bytes),
+            former => former,
         };
         drop(index);
         outdated.into_iter().for_each(|filed| self.remove(name, filed));
@@ -371,12 +375,10 @@ impl Rollup {
         filed.into_iter().for_each(|filed| self.remove(name, filed));
     }
 
-    /// Deletes all its files, and any that a query still writes.
+    /// Deletes all its files. A query that still has it writes no more.
     pub fn delete(&self) {
-        let mut index = self.index.lock();
-        (index.is_dropped, index.is_defined_on_disk) = (true, true);
-        let files = std::mem::take(&mut index.files);
-        drop(index);
+        *self.is_deleted.write() = true;
+        let files = std::mem::take(&mut self.index.lock().files);
         _ = self.home.host.disk.remove(&FileName::Definition.path(self.name));
         files.into_iter().for_each(|(name, filed)| self.remove(name, filed));
     }

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use understudy_placement::{Outcome, Statement, Timestamp, TransactionId};
-use understudy_rows::{TableId, TableShape};
+use understudy_rows::{ColumnId, TableId, TableShape};
 
 use crate::escrow::{Address, Bounds};
 use crate::journal::{Addition, Effect};
@@ -75,6 +75,14 @@ pub enum Change {
         table: TableId,
         /// If it is later than the horizon, it is taken to be that.
         before: Timestamp,
+    },
+    /// Takes dropped columns, and so their defaults, out of the shape of a table's latest write.
+    /// [`Erasure::last_change`](crate::Erasure::last_change) makes it.
+    ForgetColumns {
+        /// The table that had them.
+        table: TableId,
+        /// None of them is in its key or its order.
+        columns: Vec<ColumnId>,
     },
 }
 

@@ -8,7 +8,7 @@ use arrow::datatypes::{
     DataType, Date32Type, Decimal128Type, Int16Type, Int32Type, Int64Type, Time64MicrosecondType,
     TimestampMicrosecondType,
 };
-use understudy_rows::{Column, ColumnType, Value, ValueError, array_of, value_at};
+use understudy_rows::{Column, ColumnType, TableShape, Value, ValueError, array_of, value_at};
 
 const VIEW_BYTES: usize = size_of::<u128>();
 
@@ -208,5 +208,21 @@ pub(crate) fn check_types(
             Err(ValueError::WrongType { value: value.clone(), column_type }.into())
         }
         None => Ok(()),
+    }
+}
+
+/// The shape with only the columns at some positions, and those of its key and its order.
+pub(crate) fn narrowed(shape: &TableShape, is_wanted: impl Fn(usize) -> bool) -> TableShape {
+    let is_kept = |at: &usize| is_wanted(*at) || shape.key.contains(at) || shape.order.contains(at);
+    let kept = Vec::from_iter((0..shape.columns.len()).filter(is_kept));
+    let moved = |positions: &[usize]| {
+        positions.iter().map(|old| kept.partition_point(|other| other < old)).collect()
+    };
+    TableShape {
+        columns: kept.iter().map(|&at| shape.columns[at].clone()).collect(),
+        key: moved(&shape.key),
+        distribution: moved(&shape.distribution),
+        order: moved(&shape.order),
+        ..*shape
     }
 }

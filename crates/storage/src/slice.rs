@@ -274,6 +274,10 @@ impl SliceRows {
                 });
                 self.store.note_dropped(expired.iter().map(|segment| segment.file));
             }
+            Change::ForgetColumns { table, ref columns } => self.alter(table, |tablet| {
+                tablet.forget_columns(columns);
+                Removed::new()
+            }),
             Change::DropTable(table) => {
                 self.changed_tables.get_mut().remove(&table);
                 if let Some(tablet) = self.state.tablets.remove(&table) {

@@ -21,10 +21,11 @@ use std::sync::Arc;
 use foldhash::fast::FixedState;
 use serde::{Deserialize, Serialize};
 use understudy_placement::{Statement, Timestamp, TransactionId};
-use understudy_rows::{Column, TableShape};
+use understudy_rows::{Column, ColumnId, TableShape};
 
 use crate::archive::Archive;
 use crate::change::{Rewritten, Written};
+use crate::column::narrowed;
 use crate::escrow::{Escrow, EscrowRow, FoldedVersion};
 use crate::interned::intern;
 use crate::journal::{Effect, Entries, UndoJournal, common, insert_all};
@@ -387,8 +388,13 @@ impl Tablet {
         parts.sum::<u64>() + self.escrow.late_bytes()
     }
 
-    /// The latest shape, widened to every column that any part stores. A worker is never told that
-    /// a column was dropped, and an old snapshot may still read it.
+    pub fn forget_columns(&mut self, columns: &[ColumnId]) {
+        let is_kept = |position: usize| !columns.contains(&self.shape.columns[position].id);
+        self.shape = intern(Arc::new(narrowed(&self.shape, is_kept)));
+    }
+
+    /// The latest shape, widened to every column that any part stores. Only an erasure tells a
+    /// worker that a column was dropped, and until then an old snapshot may still read it.
     pub fn widest_shape(&self) -> TableShape {
         let mut shape = TableShape::clone(&self.shape);
         let mut known = HashSet::<_, FixedState>::from_iter(&self.shape.columns);

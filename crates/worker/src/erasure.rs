@@ -17,13 +17,13 @@ use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 use understudy_council::{Client, CouncilError};
-use understudy_fallback::SliceCopy;
+use understudy_fallback::{Obstacle, SliceCopy};
 use understudy_host::probe;
 use understudy_placement::{Epoch, SliceId, Timestamp, WorkerId};
 use understudy_rows::TableId;
 pub use understudy_storage::DroppedColumns;
 use understudy_storage::Erasure;
-use understudy_transaction::SliceState;
+use understudy_transaction::{Entry, SliceState};
 
 use crate::Worker;
 use crate::maintenance::JobError;
@@ -52,8 +52,8 @@ pub enum Hindrance {
     /// Somebody can still read the rows.
     #[error("a transaction that began earlier is still open")]
     Snapshot,
-    /// The files that it has copied ahead are no worker's yet.
-    #[error("a resize is running")]
+    /// The files that it has copied ahead are no worker's yet, and are kept if it is interrupted.
+    #[error("a resize has not finished")]
     Resize,
     /// It is down, or its disk must keep old bytes for now.
     #[error("{0} {1}")]
@@ -121,7 +121,8 @@ async fn retrying<T, Attempt: Future<Output = Result<T, Hindrance>>>(
 
 /// Each slice's primary and epoch, if every slice has two current copies.
 async fn epochs_of_whole_system(council: &Client) -> Result<Vec<(WorkerId, Epoch)>, Hindrance> {
-    if council.healing().await?.1.moves.is_some() {
+    let (seats, findings) = council.healing().await?;
+    if findings.moves.is_some() || seats.roster.is_some_and(|roster| roster.is_resizing) {
         return Err(Hindrance::Resize);
     }
     let (map, mut epochs) = (council.refresh_map().await?, Vec::new());
@@ -207,9 +208,11 @@ impl Worker {
                 let Worker { store, rollups, council, .. } = self.clone();
                 let sweep = move || {
                     store.sweep_derived_files();
-                    rollups.begin_passes(|it| tables.contains(&it) || council.is_dropped(it));
+                    rollups.erase(|it| tables.contains(&it) || council.is_dropped(it));
                 };
                 self.host.compute(sweep).await;
+                let synced = self.rollups.sync_deletions().await;
+                synced.map_err(|error| Obstacle::Disk(error).to_string())?;
             }
         }
         Ok(())
@@ -237,6 +240,11 @@ impl Worker {
                 self.run_job(copy, job).await?;
                 drop(turn);
                 (turn, erasure) = (turns.lock().await, Some(chooser));
+            } else {
+                let mut state = copy.primary(Epoch::default())?;
+                if let Some(change) = chooser.last_change(state.rows()) {
+                    state.append_lazily(Entry::housekeeping(change));
+                }
             }
         }
         drop(turn);

@@ -17,6 +17,18 @@ const SHAPES: [&str; 3] = [
     "SELECT count(DISTINCT note || receipt) FROM line WHERE sku = $",
 ];
 
+/// The query waits while the `slots` are held, and ends once they are freed.
+async fn assert_waits_for<Slot>(slots: Vec<Slot>, system: &System, query: &str) {
+    let queueing = Queueing::default();
+    let (rows, _transaction) = system.open(&system.engine.watched(&queueing), query).await;
+    let mut answer = tokio::spawn(rows.try_collect::<Vec<_>>());
+    tokio::select! {
+        () = eventually("it waits", async || queueing.is_waiting()) => drop(slots),
+        _ = &mut answer => panic!("it was taken for a short query"),
+    }
+    answer.await.unwrap().unwrap();
+}
+
 #[tokio::test]
 async fn a_query_that_is_only_estimated_to_be_large_passes_those_that_are() {
     let mut system = System::patient(2, 2).await;
@@ -77,32 +89,18 @@ async fn a_report_that_was_cancelled_still_waits_among_the_large() {
     eventually("it has ended", async || free_slots() == all).await;
     drop(paused);
 
-    let (queueing, slots) = (Queueing::default(), engine.take_large_slots());
-    let (rows, _transaction) = system.open(&engine.watched(&queueing), report).await;
-    let mut answer = tokio::spawn(rows.try_collect::<Vec<_>>());
-    tokio::select! {
-        () = eventually("it waits", async || queueing.is_waiting()) => drop(slots),
-        _ = &mut answer => panic!("it was taken for a short query"),
-    }
-    answer.await.unwrap().unwrap();
+    assert_waits_for(engine.take_large_slots(), &system, report).await;
 }
 
 #[tokio::test]
 async fn a_search_waits_among_the_large_for_the_rows_that_it_must_examine() {
     let mut system = System::patient(2, 2).await;
     shop::stock(&mut system, 1_500_000).await;
-    let (queueing, slots) = (Queueing::default(), system.engine.take_large_slots());
-    let engine = &system.engine.watched(&queueing);
+    let (engine, slots) = (&system.engine, system.engine.take_large_slots());
     // Both give a few rows, but only the first is found by the table's order.
     system.check(engine, "SELECT amount FROM line WHERE store = 1 AND receipt < 10").await;
     let search = "SELECT amount FROM line WHERE note = 'a note that is not inline 7'";
-    let (rows, _transaction) = system.open(engine, search).await;
-    let mut answer = tokio::spawn(rows.try_collect::<Vec<_>>());
-    tokio::select! {
-        () = eventually("it waits", async || queueing.is_waiting()) => drop(slots),
-        _ = &mut answer => panic!("it was taken for a short query"),
-    }
-    answer.await.unwrap().unwrap();
+    assert_waits_for(slots, &system, search).await;
 }
 
 #[tokio::test]

@@ -12,7 +12,7 @@ use foldhash::fast::FixedState;
 use understudy_rows::{Column, TableShape};
 
 use crate::Settings;
-use crate::column::missing_value_bytes;
+use crate::column::{missing_value_bytes, narrowed};
 use crate::settings::ORDINARY_ROW_BYTES;
 
 /// Each column takes memory in a file's writer and in a segment's summary, however few its rows.
@@ -64,24 +64,11 @@ impl<'a> ColumnUnion<'a> {
 
     /// A shape with these columns, and with the key and the order of the table's `latest` shape.
     pub fn shape(&self, latest: &TableShape) -> TableShape {
-        let is_kept = |position: &usize| {
-            self.known.contains(&latest.columns[*position])
-                || latest.key.contains(position)
-                || latest.order.contains(position)
-        };
-        let kept = Vec::from_iter((0..latest.columns.len()).filter(is_kept));
-        let moved = |positions: &[usize]| {
-            positions.iter().map(|old| kept.partition_point(|other| other < old)).collect()
-        };
+        let mut shape = narrowed(latest, |at| self.known.contains(&latest.columns[at]));
         let current = HashSet::<_, FixedState>::from_iter(&latest.columns);
         let dropped = self.columns.iter().copied().filter(|column| !current.contains(column));
-        TableShape {
-            columns: kept.iter().map(|&at| &latest.columns[at]).chain(dropped).cloned().collect(),
-            key: moved(&latest.key),
-            distribution: moved(&latest.distribution),
-            order: moved(&latest.order),
-            ..*latest
-        }
+        shape.columns.extend(dropped.cloned());
+        shape
     }
 }
 

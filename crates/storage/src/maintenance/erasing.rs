@@ -16,7 +16,7 @@ use super::rewrite::Rewrite;
 use crate::part::Part;
 use crate::part_id::PartId;
 use crate::slice::State;
-use crate::{SliceRows, StateSnapshot};
+use crate::{Change, SliceRows, StateSnapshot};
 
 /// The columns that a table has had, and that no snapshot can read any more.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -80,5 +80,12 @@ impl Erasure {
         }
         let rewrite = Rewrite::new(rows, tablet, &[*due.last()?]).without(self.dropped.clone());
         Some(Job(Kind::Rewrite(rewrite)))
+    }
+
+    /// What is left to do after the jobs, if the table has not been written since a column's drop.
+    pub fn last_change(&self, rows: &SliceRows) -> Option<Change> {
+        let all = rows.tablet(self.table)?.shape.columns.iter().map(|column| column.id);
+        let columns = Vec::from_iter(all.filter(|id| self.dropped.include(*id)));
+        (!columns.is_empty()).then_some(Change::ForgetColumns { table: self.table, columns })
     }
 }

@@ -223,9 +223,11 @@ impl IncrementalView {
             column: all[0].column,
             key,
             kind: kind_of(all),
+            tables: all.iter().map(|it| it.table).collect(),
         }));
         // The table's other columns are left out, so that adding one keeps the files of use.
-        let outline = (Codec::Template.write(&grouping)?, sources, &filter, &labelled);
+        let kinds = Vec::from_iter(labelled.iter().map(|it| (it.column, it.key, it.kind)));
+        let outline = (Codec::Template.write(&grouping)?, sources, &filter, kinds);
         let names = |columns: &[ColumnId]| {
             Vec::from_iter(columns.iter().map(|&it| route.table.name_of(it).to_owned()))
         };
