@@ -153,3 +153,9 @@ it is those reports that filled the short slots. None of the following was timed
 
 A gateway on a machine without workers still takes each worker to have a core. On 200 machines that
 is four times too many, so its thresholds for costly queries are too high.
+
+**The stampede's fall to 1,130 did not recur.** The same half box at `8c5037bc` gave 1,714 queries a
+second in one run of 15 s, with a tenth of the cores idle and a flat profile. But dashboards took
+59; 327 ms, and 1,015 requests timed out in 27 s, with a patience of 10 s. Reports had a median of
+281 ms, while about 560 of the 750 clients were queued with one. So the cheap ones pass, and the
+rest wait to the end. Plain order of arrival among short reports was not tried.

@@ -66,5 +66,36 @@ only visits them, cost 0.3 in both.
   region had a second wide round. A gateway among many workers now searches its own copy of such a
   list. That was not timed either.
 
-The fuzzer reaches bands with `--shared-processes`. In 4,800 statements they were used over 8,000
-times and corrected over 700, with no difference. No bug was planted in them.
+## Where a report's time goes now
+
+The same system ran at `8c5037bc`, beside builds. In the day's mix of reports, all bands had been
+made after about 50 queries. A category by region then cost a process 3 to 5 ms, and categories 2 to
+4. Of the former, taking the period out of the bands was 14%, the two lookups 9%, listing the
+segments twice 10%, opening the slices 6% and the totals 6%. The store ranking cost 95 ms. In one of
+them 32 tasks each sent nearly all 20,000 stores, and merging, shuffling and finishing those took
+longer than the scan and its grouping.
+
+**[Sorting a band's groups](trials/sorted-bands.patch),** so that a period is a slice of them and is
+not copied, could save 8% at most. It showed no gain, and was not merged. These are medians in ms of
+a process, from alternate runs of the tests' build on a busy machine. Answers were equal.
+
+| report | before | sorted |
+| --- | --- | --- |
+| a category by region | 6.3; 5.4; 5.9 | 5.2; 6.4; 5.8 |
+| categories | 3.3; 3.1; 3.0 | 3.1; 3.5; 3.2 |
+
+## Does the fuzzer find bugs in them?
+
+It reaches bands with `--shared-processes`. In 4,800 statements they were used over 8,000 times and
+corrected over 700, with no difference. The suite's own run of it was repeated with each of [three
+planted bugs](trials/planted-band-bugs.patch). Without one it had no difference.
+
+| bug | wrong answers of 1,063 |
+| --- | --- |
+| a band is not corrected for the rows that its reader sees | 125 |
+| a segment that the band has gained is taken to be in its groups | 21 |
+| a band serves although the query tests a column that is no key | **none** |
+
+Nor did 2,598 statements with `--reports` find the third. The views of its labelled reports all have
+the day as a key, and its random views lie on one worker. So that bug has a test of its own,
+`a_band_serves_no_period_that_cuts_its_groups`, whose query counts 200,000 rows for 196,001 with it.

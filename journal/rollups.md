@@ -124,3 +124,25 @@ better. Rollups took 250 MB of 3,300.
 [A patch](trials/without-each-cache.patch) turns each of the older caches off. Its runs were swamped
 by other programs, so **it is still unknown whether the standard day needs them,** and all stay.
 What rollups cost the feed and the batch, and a worker's death on these days, were not measured.
+
+### Profiles at `8c5037bc`
+
+Both days ran once more for 24 s, straight after their loads, each with four workers on eight cores
+of its own. The late one had 205 million lines. The deep one had 200 million on workers of 256 MiB,
+in a tmpfs, so it read no disk. No answer was wrong.
+
+| | late: first 8 s | late: seconds 14 to 22 | deep: seconds 14 to 22 |
+| --- | --- | --- | --- |
+| steady and heavy pools, in cores | 2.2 | 1.4 | 1.5 |
+| quick pool | 0.9 | 1.7 | 0.9 |
+| idle | 0.9 | 1.1 | 1.0 |
+| making rollups, within the other lines or in passes | 0.2 | 0.6 | 0.2 |
+
+The rest went to the feed, the gateway and the bench. The late day had 279 timeouts, and its backlog
+was gone only in the 24th second. The deep day had 86, and a dashboard p99 of 218 ms.
+
+**Neither has one cause that rollups could remove.** Long queries get under two of the eight cores,
+and little of that makes rollups. On the deep day the system's allocator, which small workers use,
+took about a tenth of all the time, and choosing compactions a sixtieth. A core is idle while
+reports wait. [Core leases](core-leases.md) may be the reason, but that was not tested. Nothing was
+changed for these days.

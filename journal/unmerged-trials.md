@@ -9,6 +9,8 @@ drafts. Apply one at a time, with `git apply --3way`.
 | [shared dictionaries](trials/shared-dictionaries.patch) | One dictionary for a segment's blocks, which is a new stored encoding, and a load's keys hashed once for all Bloom filters. Its own tests pass, but its gain is not known. It conflicts in `reading/steps.rs`. |
 | [paced connections](trials/paced-connections.patch), [grouping at the gateway](trials/grouping-at-the-gateway.patch) | Two changes for many workers, which [a review rejected](wide-day.md#a-review). |
 | [planted bugs of rollups](trials/planted-rollup-bugs.patch) | Nine bugs, each turned on by the variable `PLANT`, that [the fuzzer must find](rollups.md#does-the-fuzzer-find-bugs-in-them). |
+| [planted bugs of bands](trials/planted-band-bugs.patch) | Three more, of which [the fuzzer finds two](bands.md#does-the-fuzzer-find-bugs-in-them). |
+| [sorted bands](trials/sorted-bands.patch) | A period is a slice of a band's groups. It [showed no gain](bands.md#where-a-reports-time-goes-now). |
 | [join filters](trials/join-filters.patch) | Precomputed parts of join filters, more outer joins on workers, and better estimates. Two of its tests fail, and it has not been fuzzed. |
 
 ## Eviction on a slow network

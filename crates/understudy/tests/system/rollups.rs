@@ -189,23 +189,49 @@ async fn a_recurring_report_gets_a_rollup_that_both_copies_keep_through_a_restar
     eventually("its files are gone", || files_of(&system, "worker-0").is_empty());
 }
 
-#[tokio::test]
-async fn the_small_slices_of_a_process_share_their_groups() {
+/// A slice has only about eight rows for each day, region and category.
+async fn start_with_small_slices() -> (System, Client) {
     let sharing = ["--workers", "16", "--cluster-size", "2", "--set", "workers_per_process=8"];
     let system = System::start(&sharing);
     let client = system.connect().await;
-    // A slice has only about eight rows for each day, region and category.
     rows(&client, &SCHEMA.replace("i / 50000", "i / 2000")).await;
+    (system, client)
+}
+
+/// Sends one query after another, until a scan gives no more than so many `groups`.
+async fn until_banded(client: &Client, groups: usize, query: impl Fn(u32) -> String) {
+    let (began, mut nth) = (std::time::Instant::now(), 1);
+    while scanned(client, &query(nth)).await > groups {
+        assert!(began.elapsed().as_secs() < 60, "no bands were made");
+        nth += 1;
+    }
+}
+
+#[tokio::test]
+async fn a_band_serves_no_period_that_cuts_its_groups() {
+    let (_system, client) = start_with_small_slices().await;
+    let query = |test: &str| {
+        format!("SELECT store, count(*), sum(amount) FROM sale WHERE {test} GROUP BY 1")
+    };
+    let view = format!("CREATE MATERIALIZED VIEW takings WITH (incremental) AS {}", query("true"));
+    rows(&client, &format!("{view}; SET forbid_result_reuse = on")).await;
+    // The 16 slices would give 20 groups each.
+    until_banded(&client, 16 * 20 / 2, |_| query("true")).await;
+    rows(&client, "SET use_incremental_views = always").await;
+    let count = "SELECT count(*) FROM sale WHERE day >= '2026-01-03' GROUP BY store";
+    assert!(rows(&client, &format!("EXPLAIN {count}")).await.join(" ").contains("takings"));
+    assert_eq!(rows(&client, &format!("SELECT sum(count) FROM ({count}) it")).await, ["196001"]);
+}
+
+#[tokio::test]
+async fn the_small_slices_of_a_process_share_their_groups() {
+    let (_system, client) = start_with_small_slices().await;
     // Each period is new and cuts the segments, so no cached aggregate serves it.
     let since = |nth: u32| {
         let period = format!("day BETWEEN '2026-01-03' AND date '2026-05-01' + {nth}");
         BY_REGION.replace("WHERE", &format!("WHERE {period} AND"))
     };
-    let (began, mut nth) = (std::time::Instant::now(), 1);
-    while scanned(&client, &since(nth)).await > 6000 {
-        assert!(began.elapsed().as_secs() < 60, "no bands were made");
-        nth += 1;
-    }
+    until_banded(&client, 6000, since).await;
     let report = since(0);
     compare(&client, &report).await;
     let keys = "sale day, store to store(region), sku to product(category) t";
