@@ -241,6 +241,7 @@ issues](../../docs/known-issues.md).
 | what happened |
 | --- |
 | [`SELECT .. INTO` computed later rows, and a variable hid a table](into-computes-later-rows.md) |
+| [A record's name was taken for a table's](record-is-taken-for-a-table.md) |
 | [`AS OF` a time between two leaders can lack earlier commits](ended-tenure-dates-an-entry.md) (open) |
 | [The average of many short intervals was refused](average-of-intervals-overflows.md) |
 | [A repeated grouping failed although no row needed it](a-repeated-grouping-fails-for-no-row.md) |

@@ -554,6 +554,146 @@ DECLARE shelf int; v int; BEGIN
     RAISE NOTICE '%', v;
 END $$
 
+-- So is a record's star. A name that is qualified by a record's is always taken for its field.
+DO $$ DECLARE shelf record; t record; v text; BEGIN
+    SELECT 7 AS id, 8 AS x INTO shelf; SELECT 7 AS id, 8 AS x INTO t;
+    SELECT shelf.* INTO v FROM shelf WHERE n = 2;
+    RAISE NOTICE '%', v;
+END $$
+
+DO $$ DECLARE shelf record; t record; v text; BEGIN
+    SELECT 7 AS id, 8 AS x INTO shelf; SELECT 7 AS id, 8 AS x INTO t;
+    SELECT t.* INTO v FROM shelf t WHERE n = 2;
+    RAISE NOTICE '%', v;
+END $$
+
+DO $$ DECLARE shelf record; t record; v text; BEGIN
+    SELECT 7 AS id, 8 AS x INTO shelf; SELECT 7 AS id, 8 AS x INTO t;
+    SELECT count(shelf.*) INTO v FROM shelf;
+    RAISE NOTICE '%', v;
+END $$
+
+DO $$ DECLARE shelf record; t record; v text; BEGIN
+    SELECT 7 AS id, 8 AS x INTO shelf; SELECT 7 AS id, 8 AS x INTO t;
+    SELECT ROW(t.*)::text INTO v FROM shelf t WHERE n = 2;
+    RAISE NOTICE '%', v;
+END $$
+
+DO $$ DECLARE shelf record; t record; v text; BEGIN
+    SELECT 7 AS id, 8 AS x INTO shelf; SELECT 7 AS id, 8 AS x INTO t;
+    SELECT to_json(shelf) INTO v FROM shelf WHERE n = 2;
+    RAISE NOTICE '%', v;
+END $$
+
+DO $$ DECLARE shelf record; t record; v text; BEGIN
+    SELECT 7 AS id, 8 AS x INTO shelf; SELECT 7 AS id, 8 AS x INTO t;
+    SELECT (t).n INTO v FROM shelf t WHERE n = 2;
+    RAISE NOTICE '%', v;
+END $$
+
+DO $$ DECLARE shelf record; t record; v text; BEGIN
+    SELECT 7 AS id, 8 AS x INTO shelf; SELECT 7 AS id, 8 AS x INTO t;
+    SELECT (t.*)::text INTO v FROM (SELECT 1) t;
+    RAISE NOTICE '%', v;
+END $$
+
+DO $$ DECLARE shelf record; t record; v text; BEGIN
+    SELECT 7 AS id, 8 AS x INTO shelf; SELECT 7 AS id, 8 AS x INTO t;
+    SELECT (SELECT count(t.*)) INTO v FROM generate_series(1, 2) t;
+    RAISE NOTICE '%', v;
+END $$
+
+DO $$ DECLARE shelf record; t record; v text; BEGIN
+    SELECT 7 AS id, 8 AS x INTO shelf; SELECT 7 AS id, 8 AS x INTO t;
+    SELECT t.n INTO v FROM shelf t WHERE n = 2;
+    RAISE NOTICE '%', v;
+END $$
+
+DO $$ DECLARE shelf record; t record; v text; BEGIN
+    SELECT 7 AS id, 8 AS x INTO shelf; SELECT 7 AS id, 8 AS x INTO t;
+    SELECT t.x INTO v FROM shelf t WHERE n = 2;
+    RAISE NOTICE '%', v;
+END $$
+
+DO $$ DECLARE shelf record; t record; v text; BEGIN
+    SELECT 7 AS id, 8 AS x INTO shelf; SELECT 7 AS id, 8 AS x INTO t;
+    SELECT t.id * 2 INTO v FROM takings;
+    RAISE NOTICE '%', v;
+END $$
+
+DO $$ DECLARE shelf record; t record; v text; BEGIN
+    SELECT 7 AS id, 8 AS x INTO shelf; SELECT 7 AS id, 8 AS x INTO t;
+    SELECT public.shelf.* INTO v FROM shelf WHERE n = 2;
+    RAISE NOTICE '%', v;
+END $$
+
+DO $$ DECLARE shelf record; t record; v text; BEGIN
+    SELECT 7 AS id, 8 AS x INTO shelf; SELECT 7 AS id, 8 AS x INTO t;
+    INSERT INTO shelf SELECT t.* FROM shelf t WHERE false;
+    RAISE NOTICE '%', v;
+END $$
+
+DO $$ DECLARE shelf record; t record; v text; BEGIN
+    SELECT 7 AS id, 8 AS x INTO shelf; SELECT 7 AS id, 8 AS x INTO t;
+    INSERT INTO shelf VALUES (90, 9) RETURNING shelf.* INTO v;
+    RAISE NOTICE '%', v;
+END $$
+
+DO $$ DECLARE shelf record; t record; v text; BEGIN
+    SELECT 7 AS id, 8 AS x INTO shelf; SELECT 7 AS id, 8 AS x INTO t;
+    UPDATE shelf t SET n = 2 WHERE id = 1 RETURNING t.* INTO v;
+    RAISE NOTICE '%', v;
+END $$
+
+DO $$ DECLARE shelf record; t record; v text; BEGIN
+    SELECT 7 AS id, 8 AS x INTO shelf; SELECT 7 AS id, 8 AS x INTO t;
+    DELETE FROM shelf WHERE id = 90 RETURNING shelf.* INTO v;
+    RAISE NOTICE '%', v;
+END $$
+
+DO $$ DECLARE shelf record; t record; v text; BEGIN
+    SELECT 7 AS id, 8 AS x INTO shelf; SELECT 7 AS id, 8 AS x INTO t;
+    CREATE TEMP TABLE starred AS SELECT t.* FROM shelf t;
+    RAISE NOTICE '%', v;
+END $$
+
+DO $$ DECLARE shelf record; t record; v text; BEGIN
+    SELECT 7 AS id, 8 AS x INTO shelf; SELECT 7 AS id, 8 AS x INTO t;
+    CREATE TEMP VIEW starred AS SELECT t.* FROM shelf t; DROP VIEW starred;
+    RAISE NOTICE '%', v;
+END $$
+
+DO $$ DECLARE t shelf%ROWTYPE; BEGIN SELECT t.* INTO t FROM shelf t WHERE id = 1; END $$
+
+DO $$ DECLARE t record; BEGIN FOR t IN SELECT t.* FROM shelf t LOOP END LOOP; END $$
+
+DO $$ DECLARE t record; BEGIN FOR t IN SELECT t.n FROM shelf t LOOP END LOOP; END $$
+
+DO $$ DECLARE t record; BEGIN FOR t IN SELECT * FROM shelf t LOOP END LOOP; END $$
+
+DO $$ <<shelf>> DECLARE t record; v int; BEGIN
+    SELECT shelf.* INTO v FROM shelf WHERE id = 1;
+    RAISE NOTICE '%', v;
+END $$
+
+DO $$ DECLARE t record; BEGIN
+    SELECT 7 AS id INTO t;
+    DECLARE t int := 1; BEGIN RAISE NOTICE '%', t.id + t; PERFORM t.* FROM shelf t; END;
+END $$
+
+DO $$ DECLARE t record; BEGIN
+    SELECT 7 AS id INTO t;
+    DECLARE t record; BEGIN SELECT 8 AS n INTO t; RAISE NOTICE '%', t.n; PERFORM t.id; END;
+END $$
+
+DO $$ #variable_conflict use_column
+DECLARE t record; BEGIN
+    FOR t IN SELECT t.*, t.n AS m FROM shelf t WHERE id = 1 LOOP RAISE NOTICE '%', t.m; END LOOP;
+    UPDATE shelf t SET n = t.n WHERE id = 1 RETURNING t.* INTO t;
+    RAISE NOTICE '%', t.id;
+    PERFORM t.missing;
+END $$
+
 -- The standard's lists of routines.
 CREATE SCHEMA listed;
 CREATE PROCEDURE listed.p(a int, OUT b text[], INOUT c int DEFAULT 3) LANGUAGE plpgsql

@@ -32,7 +32,9 @@ pub use respelling::{EXCLUSION_MARK, is_table_with_clauses};
 pub use sqlparser::ast;
 pub use text::SqlText;
 pub use tokens::Tokens;
-pub use variables::{Variable, Variables};
+pub use variables::{
+    Variable, Variables, ambiguous_variable, missing_field, unassigned_record, whole_record,
+};
 
 /// The whole of `sql` as one expression, such as a stored default or check.
 pub fn parse_expression(sql: &str) -> Result<ast::Expr> {

@@ -146,7 +146,7 @@ impl<'t> Tokens<'t> {
             let _ = walk::visit_mut(&mut tree, &mut clauses::Repair { is_kept: self.is_kept });
         }
         if !self.is_kept {
-            self.variables.mark_in(&mut tree);
+            self.variables.mark_in(&mut tree, &self.parser, start);
         }
         Ok(tree)
     }

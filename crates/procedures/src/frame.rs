@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use datafusion_common::ScalarValue;
-use understudy_parser::Variables;
+use understudy_parser::{Variables, missing_field, unassigned_record, whole_record};
 use understudy_values::{Result, ResultColumn, SqlError, SqlState, SqlType};
 
 use crate::host::{Datum, Declared, Host};
@@ -99,8 +99,15 @@ impl<'p> Frame<'p> {
         if let Some(kept) = kept {
             return Ok(kept);
         }
-        let (mut names, mut offered) = (Vec::new(), Vec::new());
+        let (mut names, mut records, mut offered) = (Vec::new(), Vec::new(), Vec::new());
         for (spelling, slot) in &piece.names {
+            if self.values[*slot].fields().is_some() {
+                // An inner record hides it.
+                if records.iter().any(|&at| names[at] == *spelling) {
+                    continue;
+                }
+                records.push(names.len());
+            }
             names.push(spelling.clone());
             offered.push((*slot, None));
             for (at, (field, _)) in
@@ -111,11 +118,12 @@ impl<'p> Frame<'p> {
             }
         }
         let mut variables =
-            Variables::new(names, piece.numbered.len(), self.program.prefers_columns);
+            Variables::new(names, records, piece.numbered.len(), self.program.prefers_columns);
         let Ok([mut statement]) = <[_; 1]>::try_from(host.parse(&piece.text, &mut variables)?)
         else {
             return Err(SqlError::internal("a piece of a body is not one statement"));
         };
+        variables.check_records()?;
         if let Some(rows) = piece.rows_read {
             host.limit(&mut statement, rows);
         }
@@ -132,43 +140,19 @@ impl<'p> Frame<'p> {
             (Value::Record { values, .. }, Some(at)) => {
                 host.convert(values[at].clone(), values[at].sql_type.unconstrained().into())
             }
-            (Value::Record { .. }, None) => Err(self.whole_record(slot)),
+            (Value::Record { .. }, None) => Err(whole_record(&self.program.variables[slot].name)),
         };
         sources.iter().map(read).collect()
-    }
-
-    fn whole_record(&self, slot: Slot) -> SqlError {
-        let name = &self.program.variables[slot].name;
-        SqlError::unsupported(format!("the whole record \"{name}\" as a value"))
-            .with_hint("Name its fields.")
-    }
-
-    /// To the binder, a field that a record lacks is a column of a table that the query lacks.
-    pub fn explain(&self, piece: &Piece, error: SqlError) -> SqlError {
-        let mut records = piece
-            .names
-            .iter()
-            .filter_map(|(spelling, slot)| Some((spelling.last()?, self.values[*slot].fields()?)));
-        let is_missed =
-            |name| error.message == format!("missing FROM-clause entry for table \"{name}\"");
-        match records.find(|(name, _)| is_missed(*name)) {
-            Some((name, fields)) if fields.is_empty() => unassigned(name),
-            Some((name, _)) => {
-                SqlState::UNDEFINED_COLUMN.error(format!("record \"{name}\" has no such field"))
-            }
-            None => error,
-        }
     }
 
     pub fn assign(&mut self, host: &impl Host, target: &Target, datum: Datum) -> Result<()> {
         let name = &self.program.variables[target.slot].name;
         let field = match (self.values[target.slot].fields(), &target.field) {
             (_, None) => None,
-            (Some(fields), _) if fields.is_empty() => return Err(unassigned(name)),
+            (Some(fields), _) if fields.is_empty() => return Err(unassigned_record(name)),
             (fields, Some(field)) => {
                 let found = fields.and_then(|it| it.iter().position(|(own, _)| own == field));
-                let missing = || format!("record \"{name}\" has no field \"{field}\"");
-                Some(found.ok_or_else(|| SqlState::UNDEFINED_COLUMN.error(missing()))?)
+                Some(found.ok_or_else(|| missing_field(name, field))?)
             }
         };
         self.write(host, (target.slot, field), datum)
@@ -187,7 +171,7 @@ impl<'p> Frame<'p> {
             (Value::Record { fields, values, .. }, Some(at)) => {
                 values[at] = host.convert(datum, fields[at].1)?;
             }
-            (Value::Record { .. }, None) => return Err(self.whole_record(slot)),
+            (Value::Record { .. }, None) => return Err(whole_record(&variable.name)),
         }
         Ok(())
     }
@@ -221,9 +205,4 @@ impl<'p> Frame<'p> {
         let mut pairs = targets.iter().zip(row.into_iter().flatten().chain(nulls));
         pairs.try_for_each(|(target, datum)| self.assign(host, target, datum))
     }
-}
-
-fn unassigned(record: &str) -> SqlError {
-    SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE
-        .error(format!("record \"{record}\" is not assigned yet"))
 }

@@ -49,7 +49,8 @@ pub struct Variable {
 pub struct Piece {
     pub text: String,
     pub line: u32,
-    /// The variables that it may name, each with a way to spell it.
+    /// The variables that it may name, each with a way to spell it. Of those that are spelled
+    /// alike, the innermost is first.
     pub names: Vec<(Vec<String>, Slot)>,
     /// The variables that `$1`, `$2` and so on mean, as far as it names any.
     pub numbered: Vec<Slot>,

@@ -137,6 +137,7 @@ impl Reader<'_> {
         } else {
             table[table.len() - 1].clone()
         };
+        self.tokens.variables.note_table(&alias);
         let action = match verb {
             "INSERT" => self.insert()?,
             "UPDATE" => self.update().and_then(|effect| self.search(effect, "FROM"))?,

@@ -222,12 +222,6 @@ pub fn missing_table(table: &str) -> SqlError {
     SqlState::UNDEFINED_TABLE.error(format!("missing FROM-clause entry for table \"{table}\""))
 }
 
-fn ambiguous_variable(name: &[String]) -> SqlError {
-    SqlState::AMBIGUOUS_COLUMN
-        .error(format!("column reference \"{}\" is ambiguous", name.join(".")))
-        .with_detail("It could refer to either a PL/pgSQL variable or a table column.")
-}
-
 impl Binder<'_> {
     /// Binds with `scope` innermost, and gives it back.
     pub(super) fn within<T>(
@@ -300,13 +294,15 @@ impl Binder<'_> {
         let Some(variable) = parts.first().and_then(Variable::named_by) else { return column };
         let name = Vec::from_iter(parts.iter().map(understudy_values::identifier));
         match column {
-            Ok(_) if !variable.yields_to_column => Err(ambiguous_variable(&name)),
+            Ok(_) if !variable.yields_to_column => {
+                Err(understudy_parser::ambiguous_variable(&name.join(".")))
+            }
             // It could also be a whole row.
             Err(_)
                 if !variable.yields_to_column
                     && matches!(&name[..], [it] if self.scopes.iter().any(|of| of.has_table(it))) =>
             {
-                Err(ambiguous_variable(&name))
+                Err(understudy_parser::ambiguous_variable(&name.join(".")))
             }
             Err(error)
                 if [SqlState::UNDEFINED_COLUMN, SqlState::UNDEFINED_TABLE]

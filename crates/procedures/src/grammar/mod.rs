@@ -160,9 +160,14 @@ impl<'b> Reader<'b> {
     }
 
     fn find(&self, label: Option<&str>, name: &str) -> Option<Slot> {
+        self.find_all(label, name).next()
+    }
+
+    /// From the innermost outwards.
+    fn find_all(&self, label: Option<&str>, name: &str) -> impl Iterator<Item = Slot> {
         let scopes = self.scopes.iter().rev();
-        let scopes = scopes.filter(|scope| label.is_none() || scope.name.as_deref() == label);
-        scopes.flat_map(|scope| &scope.variables).find(|it| it.0 == name).map(|it| it.1)
+        let scopes = scopes.filter(move |scope| label.is_none() || scope.name.as_deref() == label);
+        scopes.flat_map(|scope| &scope.variables).filter(move |it| it.0 == name).map(|it| it.1)
     }
 
     fn target(&mut self) -> Result<Target> {

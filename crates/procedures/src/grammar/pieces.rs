@@ -1,5 +1,6 @@
 //! Finding the end of a piece of SQL, and the variables that it may name.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use understudy_values::{Result, SqlError, SqlState};
@@ -56,7 +57,7 @@ impl<'b> Reader<'b> {
     ) -> Result<Sql> {
         let gap = if gap.is_empty() { range.end..range.end } else { gap };
         let parts = [range.start..gap.start, gap.end..range.end];
-        let (mut names, mut numbered) = (Vec::new(), Vec::new());
+        let (mut names, mut numbered) = (BTreeMap::new(), Vec::new());
         for at in parts.clone().into_iter().flatten() {
             let token = &self.tokens[at];
             if let Kind::Parameter(number) = token.kind {
@@ -70,11 +71,14 @@ impl<'b> Reader<'b> {
                 let is_qualified = at >= 2 && self.tokens[at - 1].is(".");
                 let label = is_qualified.then(|| self.tokens[at - 2].name()).flatten();
                 let spelling = Vec::from_iter(label.into_iter().chain([name]).map(str::to_owned));
-                names.extend(self.find(label, name).map(|slot| (spelling, slot)));
+                // Before a period, a scalar does not hide a record.
+                let reach = if self.tokens[at + 1].is(".") { usize::MAX } else { 1 };
+                for (depth, slot) in self.find_all(label, name).take(reach).enumerate() {
+                    names.insert((spelling.clone(), depth), slot);
+                }
             }
         }
-        names.sort();
-        names.dedup();
+        let names = names.into_iter().map(|((spelling, _), slot)| (spelling, slot)).collect();
         let [first, second] = parts.map(|part| self.text_of(part));
         if first.is_empty() && second.is_empty() {
             return Err(SqlError::syntax("missing SQL statement"));

@@ -39,8 +39,7 @@ impl<H: Host> Call<'_, H> {
         let (piece, may_commit) = (&self.program.pieces[sql], self.can_commit());
         let prepared = self.frame.prepare(self.host, piece, &mut self.prepared[sql])?;
         let values = self.frame.read(self.host, &prepared.sources)?;
-        let outcome = self.host.run(&mut prepared.statement, &values, wanted, may_commit).await;
-        outcome.map_err(|error| self.frame.explain(piece, error))
+        self.host.run(&mut prepared.statement, &values, wanted, may_commit).await
     }
 
     pub(super) async fn start(&mut self, command: &Command, wanted: Wanted) -> Result<Outcome> {
