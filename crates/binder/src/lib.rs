@@ -10,11 +10,11 @@ mod lifting;
 pub use bind::{
     Binder, BoundQuery, BuiltInRival, Catalog, ConstantList, FORMER_COLUMNS, FORMER_ROWS,
     ForeignFunction, KnownRelation, LockedTables, NEWER_ROW, NoTables, Overload, Relation,
-    RelationColumn, Returns, RowTable, SessionLiteral, SqlFunction, StoredCondition, TableMention,
-    Typed, assign_value, assignment_cast, check_collation, choose_overload, column_name,
-    computed_once, explicit_cast, has_written_order, is_built_in, is_list, is_streamed,
-    is_value_keyword, is_volatile, looks_immutable, may_group_by_constant, sort_key, spelled_alike,
-    subquery_result, with_all_effects_kept, with_built_ins_qualified, with_effects_kept,
-    without_table,
+    RelationColumn, Returns, RowTable, Session, SessionLiteral, SqlFunction, StoredCondition,
+    TableMention, Typed, assign_value, assignment_cast, check_collation, choose_overload,
+    column_name, computed_once, explicit_cast, has_written_order, is_built_in, is_list,
+    is_streamed, is_value_keyword, is_volatile, looks_immutable, may_group_by_constant, sort_key,
+    spelled_alike, subquery_result, with_all_effects_kept, with_built_ins_qualified,
+    with_effects_kept, without_table,
 };
 pub use lifting::{Lifter, parameter_number};

@@ -55,12 +55,6 @@ pub trait Catalog {
         Ok(true)
     }
 
-    /// The microseconds by which the clock of `AS OF` was ahead of the context's when the
-    /// transaction began.
-    fn history_clock_offset(&self) -> Result<i64> {
-        Ok(0)
-    }
-
     /// The same as [`relation`](Self::relation), with the rows that it had at `time`. That is a
     /// `timestamptz` that reads no column and has no effect.
     fn relation_as_of(&self, _name: &[String], _time: &Expr) -> Result<Option<Relation>> {
@@ -77,24 +71,8 @@ pub trait Catalog {
         Err(SqlError::unsupported("understudy.changes in a view, a function or a policy"))
     }
 
-    /// A function in `FROM` that the dialect does not know, given its constant arguments (a string
-    /// literal has the type `Unknown`).
-    fn table_function(
-        &self,
-        _name: &[String],
-        _arguments: &[(ScalarValue, SqlType)],
-    ) -> Result<Option<Relation>> {
-        Ok(None)
-    }
-
-    /// A function of the session, such as `current_user`, `version()` or `current_setting('x')`,
-    /// given its constant arguments. Asked only of names that the dialect does not know.
-    fn session_function(
-        &self,
-        _name: &str,
-        _arguments: &[ScalarValue],
-    ) -> Result<Option<(ScalarValue, SqlType)>> {
-        Ok(None)
+    fn session(&self) -> &dyn Session {
+        &NoSession
     }
 
     /// The functions written in SQL that have this possibly qualified name and take so many
@@ -128,6 +106,39 @@ pub trait Catalog {
         Ok(None)
     }
 }
+
+/// What is the same for a statement and for the views and functions that it uses.
+pub trait Session {
+    /// The microseconds by which the clock of `AS OF` was ahead of the context's when the
+    /// transaction began.
+    fn history_clock_offset(&self) -> Result<i64> {
+        Ok(0)
+    }
+
+    /// A function in `FROM` that the dialect does not know, given its constant arguments (a string
+    /// literal has the type `Unknown`).
+    fn table_function(
+        &self,
+        _name: &[String],
+        _arguments: &[(ScalarValue, SqlType)],
+    ) -> Result<Option<Relation>> {
+        Ok(None)
+    }
+
+    /// A function of the session, such as `current_user`, `version()` or `current_setting('x')`,
+    /// given its constant arguments. Asked only of names that the dialect does not know.
+    fn session_function(
+        &self,
+        _name: &str,
+        _arguments: &[ScalarValue],
+    ) -> Result<Option<(ScalarValue, SqlType)>> {
+        Ok(None)
+    }
+}
+
+struct NoSession;
+
+impl Session for NoSession {}
 
 /// A function that the catalog supplies. The binder brings its arguments to the types of its
 /// parameters.

@@ -22,7 +22,7 @@ impl Binder<'_> {
         let constants: Option<Vec<ScalarValue>> =
             arguments.iter().map(|argument| argument.expr.as_literal().cloned()).collect();
         if let Some((value, sql_type)) = constants
-            .map(|constants| self.catalog.session_function(name, &constants))
+            .map(|constants| self.catalog.session().session_function(name, &constants))
             .transpose()?
             .flatten()
         {

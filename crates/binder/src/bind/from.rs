@@ -191,7 +191,7 @@ impl Binder<'_> {
     /// The time of an `AS OF`, which is one for the whole statement and so sees no outer query.
     pub(super) fn moment(&mut self, time: &ast::Expr) -> Result<Expr> {
         // The time is looked up by the clock that dates the commits, so that must tell the present.
-        let (offset, own) = (self.catalog.history_clock_offset()?, self.context);
+        let (offset, own) = (self.catalog.session().history_clock_offset()?, self.context);
         let literal_context = self.literal_context;
         (self.context.now, self.context.statement_start) =
             (own.now + offset, own.statement_start + offset);

@@ -82,7 +82,7 @@ pub(crate) use calls::function_name;
 pub use calls::is_value_keyword;
 pub use catalog::{
     BuiltInRival, Catalog, ForeignFunction, KnownRelation, Relation, RelationColumn, Returns,
-    RowTable, SqlFunction,
+    RowTable, Session, SqlFunction,
 };
 pub use comparison::{sort_key, spelled_alike};
 pub use constant_keys::may_group_by_constant;

@@ -177,7 +177,7 @@ impl Binder<'_> {
         };
         let constants: Option<Vec<_>> = arguments.iter().map(constant).collect();
         if let (true, Some(constants)) = (sets.is_empty(), constants)
-            && let Some(relation) = self.catalog.table_function(name, &constants)?
+            && let Some(relation) = self.catalog.session().table_function(name, &constants)?
         {
             super::query::refuse(&[(with_ordinality, "WITH ORDINALITY here")])?;
             self.momentary = true;

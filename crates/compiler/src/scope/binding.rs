@@ -17,6 +17,40 @@ fn real_name(name: &[String]) -> &[String] {
     }
 }
 
+impl binder::Session for Scope {
+    fn history_clock_offset(&self) -> Result<i64> {
+        self.council_clock_offset()
+    }
+
+    fn table_function(
+        &self,
+        name: &[String],
+        arguments: &[(ScalarValue, SqlType)],
+    ) -> Result<Option<binder::Relation>> {
+        match name.join(".").as_str() {
+            "understudy.locate" => self.locate(arguments).map(Some),
+            "pg_show_all_settings" | "pg_catalog.pg_show_all_settings" if arguments.is_empty() => {
+                Ok(self.unrecorded_inventory()?.table("pg_catalog", "pg_settings"))
+            }
+            "pg_get_keywords" | "pg_catalog.pg_get_keywords" if arguments.is_empty() => {
+                Ok(Some(self.unrecorded_inventory()?.keywords()))
+            }
+            _ => Ok(None),
+        }
+    }
+
+    fn session_function(
+        &self,
+        name: &str,
+        arguments: &[ScalarValue],
+    ) -> Result<Option<(ScalarValue, SqlType)>> {
+        match self.view_path {
+            Some(_) => self.with_view_path(None).about_session(name, arguments),
+            None => self.about_session(name, arguments),
+        }
+    }
+}
+
 impl binder::Catalog for Scope {
     fn relations_beside(&self, name: &[String]) -> Vec<String> {
         let schemas = match self.split(name) {
@@ -74,10 +108,6 @@ impl binder::Catalog for Scope {
         })
     }
 
-    fn history_clock_offset(&self) -> Result<i64> {
-        self.council_clock_offset()
-    }
-
     fn relation_as_of(&self, name: &[String], time: &Expr) -> Result<Option<binder::Relation>> {
         match self.system_table(name)? {
             Some(_) => Err(SqlError::unsupported("AS OF for a system table")),
@@ -93,32 +123,8 @@ impl binder::Catalog for Scope {
         self.sides_of_changes(name, times)
     }
 
-    fn table_function(
-        &self,
-        name: &[String],
-        arguments: &[(ScalarValue, SqlType)],
-    ) -> Result<Option<binder::Relation>> {
-        match name.join(".").as_str() {
-            "understudy.locate" => self.locate(arguments).map(Some),
-            "pg_show_all_settings" | "pg_catalog.pg_show_all_settings" if arguments.is_empty() => {
-                Ok(self.unrecorded_inventory()?.table("pg_catalog", "pg_settings"))
-            }
-            "pg_get_keywords" | "pg_catalog.pg_get_keywords" if arguments.is_empty() => {
-                Ok(Some(self.unrecorded_inventory()?.keywords()))
-            }
-            _ => Ok(None),
-        }
-    }
-
-    fn session_function(
-        &self,
-        name: &str,
-        arguments: &[ScalarValue],
-    ) -> Result<Option<(ScalarValue, SqlType)>> {
-        match self.view_path {
-            Some(_) => self.with_view_path(None).about_session(name, arguments),
-            None => self.about_session(name, arguments),
-        }
+    fn session(&self) -> &dyn binder::Session {
+        self
     }
 
     fn sql_functions(

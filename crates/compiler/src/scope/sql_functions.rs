@@ -5,7 +5,6 @@
 //! no sight of what the views that call it may read. But within a view the caller's search path
 //! [is not used](BodyScope). And a body given by `RETURN` [keeps its names](FunctionReads).
 
-use datafusion::common::ScalarValue;
 use datafusion::logical_expr::{Expr, LogicalPlan};
 use foldhash::{HashMap, HashSet};
 use understudy_binder::{self as binder, BuiltInRival, KnownRelation, Returns, SqlFunction};
@@ -16,7 +15,7 @@ use understudy_catalog::{
 use understudy_parser::{SqlText, ast};
 use understudy_placement::Timestamp;
 use understudy_syntax::{FunctionDefinition, Kind, Privileges, build};
-use understudy_values::{Result, SqlError, SqlState, SqlType};
+use understudy_values::{Result, SqlError, SqlState};
 
 use super::call_names::qualify_calls;
 use super::{Needed, Reading, Scope};
@@ -519,28 +518,12 @@ impl binder::Catalog for BodyScope<'_> {
         Ok(oid(written)? == oid(qualifier)?)
     }
 
-    fn history_clock_offset(&self) -> Result<i64> {
-        self.scope.council_clock_offset()
-    }
-
     fn relation_as_of(&self, name: &[String], time: &Expr) -> Result<Option<binder::Relation>> {
         self.read(name, Some(self.scope.timestamp_at(time)?))
     }
 
-    fn table_function(
-        &self,
-        name: &[String],
-        arguments: &[(ScalarValue, SqlType)],
-    ) -> Result<Option<binder::Relation>> {
-        self.scope.table_function(name, arguments)
-    }
-
-    fn session_function(
-        &self,
-        name: &str,
-        arguments: &[ScalarValue],
-    ) -> Result<Option<(ScalarValue, SqlType)>> {
-        self.scope.session_function(name, arguments)
+    fn session(&self) -> &dyn binder::Session {
+        self.scope
     }
 
     fn sql_functions(

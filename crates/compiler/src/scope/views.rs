@@ -6,7 +6,6 @@
 //! reader could not read directly, because a grant on such a view is nearly always meant to hide
 //! the rest.
 
-use datafusion::common::ScalarValue;
 use datafusion::common::tree_node::TreeNode;
 use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder};
 use foldhash::HashSet;
@@ -346,10 +345,6 @@ impl binder::Catalog for ViewScope<'_> {
         })
     }
 
-    fn history_clock_offset(&self) -> Result<i64> {
-        self.scope.council_clock_offset()
-    }
-
     fn relation_as_of(&self, name: &[String], time: &Expr) -> Result<Option<binder::Relation>> {
         let timestamp = self.scope.timestamp_at(time)?;
         let binding = self.bindings.iter().find(|binding| binding.written == name);
@@ -362,20 +357,8 @@ impl binder::Catalog for ViewScope<'_> {
         self.read(name, Reading::AsOf(timestamp))
     }
 
-    fn table_function(
-        &self,
-        name: &[String],
-        arguments: &[(ScalarValue, SqlType)],
-    ) -> Result<Option<binder::Relation>> {
-        self.scope.table_function(name, arguments)
-    }
-
-    fn session_function(
-        &self,
-        name: &str,
-        arguments: &[ScalarValue],
-    ) -> Result<Option<(ScalarValue, SqlType)>> {
-        self.scope.session_function(name, arguments)
+    fn session(&self) -> &dyn binder::Session {
+        self.scope
     }
 
     fn sql_functions(

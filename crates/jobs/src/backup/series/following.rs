@@ -139,18 +139,7 @@ impl Increment {
             (table.name.clone(), backup.table_plan(&backup.place_in_snapshot(table), None, &chain))
         };
         let tables = backup.tables.iter().filter(|it| loaded.contains(&it.id)).map(whole).collect();
-        let (leased, later_entries, former_entries, left_out, doubt, warnings) = Default::default();
-        let plan = RestorePlan {
-            root: root.clone(),
-            image: backup.image.decode(root)?,
-            leased,
-            later_entries,
-            former_entries,
-            left_out,
-            tables,
-            doubt,
-            warnings,
-        };
+        let plan = RestorePlan::new(root.clone(), backup.image.decode(root)?, tables);
         let &Backup { id, system, snapshot, covers: (_, time), .. } = backup;
         Ok(Increment {
             applied: Applied { number, id, system, snapshot, time, salvaged },

@@ -204,16 +204,15 @@ impl Series {
         let (image, leased) = backup.catalog_at(asked, &root)?;
         let mut later_entries = BTreeMap::from_iter(backup.image.decode(&root)?.entries);
         image.entries.iter().for_each(|(key, _)| _ = later_entries.remove(key));
+        let plain = RestorePlan::new(root, image, tables);
         Ok(RestorePlan {
-            root,
-            image,
             leased,
             later_entries,
             former_entries,
             left_out,
-            tables,
             doubt,
             warnings,
+            ..plain
         })
     }
 }
@@ -256,6 +255,21 @@ pub(super) fn steps_to(
 }
 
 impl RestorePlan {
+    /// For a backup's own snapshot, of which nothing is left out or in doubt.
+    pub(super) fn new(root: Location, image: Image, tables: BTreeMap<Name, TablePlan>) -> Self {
+        RestorePlan {
+            root,
+            image,
+            leased: BTreeMap::new(),
+            later_entries: BTreeMap::new(),
+            former_entries: Vec::new(),
+            left_out: Vec::new(),
+            tables,
+            doubt: None,
+            warnings: Vec::new(),
+        }
+    }
+
     /// For the plan of one table: has its rows go to one of this name. Gives its name in the image.
     pub fn rename(&mut self, new: &Name) -> Name {
         let (saved, plan) = self.tables.pop_first().expect("it has the table that was asked for");
