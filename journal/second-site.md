@@ -26,3 +26,9 @@ feed had stopped, the last backup and `promote` took 0.7 s, and every table's ha
 both sites.
 
 **What is given up.** Commits since the last backup are lost. Nothing fences the first site.
+
+**A review of `promote`** found no way to give up a whole backup without a warning. Two of its rules
+had no test, and now have: a failed listing is tried twice more, and a backup that only the workers
+cannot find fails the promotion. Two stalls are left, and both keep the last good state. A later
+chain whose first manifest was damaged when the follower searched is not searched for again, until a
+command or a restart. And a later backup with an unknown key hides a sound chain before it.

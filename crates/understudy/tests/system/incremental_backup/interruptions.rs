@@ -23,6 +23,10 @@ struct Store {
     trap: Option<(&'static str, &'static str)>,
     is_holding: bool,
     refuses_rows: bool,
+    /// Files of rows are listed, but cannot be read. Only workers read them.
+    hides_rows: bool,
+    /// Every request is refused until so many listings have been.
+    listings_to_refuse: usize,
 }
 
 impl Store {
@@ -31,6 +35,13 @@ impl Store {
         let key = uri.path().strip_prefix("/lake/").unwrap_or_default();
         let done = |fields: String| ([("etag", "t")], format!("<R>{fields}</R>")).into_response();
         match (method.as_str(), self.objects.get(key).cloned()) {
+            _ if self.listings_to_refuse > 0 => {
+                self.listings_to_refuse -= usize::from(query.contains_key("list-type"));
+                StatusCode::FORBIDDEN.into_response()
+            }
+            ("GET" | "HEAD", _) if self.hides_rows && key.ends_with(".parquet") => {
+                StatusCode::NOT_FOUND.into_response()
+            }
             ("GET", _) if query.contains_key("list-type") => {
                 let found = self.objects.iter().filter(|it| it.0.starts_with(&query["prefix"]));
                 done(String::from_iter(found.map(|(key, body)| {
@@ -152,6 +163,25 @@ impl Setup {
         self.system.wait_until_serving();
     }
 
+    /// A system that has followed the first of two backups. The second, which has emptied half of
+    /// the table, appears together with the `fault`, and the follower has then failed to apply it.
+    async fn hindered_follower(&self, fault: impl FnOnce(&mut Store)) -> System {
+        const SECOND: &str = "saved/backups/000002.json";
+        succeed(&mut self.backup(&["--incremental"]));
+        rows(&self.system.connect().await, "DELETE FROM t WHERE n > 50").await;
+        succeed(&mut self.backup(&["--incremental"]));
+        let manifest = self.store().objects.remove(SECOND).unwrap();
+        let follower = System::start_in(&self.environment, &["--workers", "2"]);
+        succeed(restore(&follower, Path::new(PATH)).arg("--follow"));
+        {
+            let mut store = self.store();
+            store.objects.insert(SECOND.to_owned(), manifest);
+            fault(&mut store);
+        }
+        eventually("it is hindered", || follower.status()["following_problem"].is_string());
+        follower
+    }
+
     async fn has_copy(&self) {
         let sum = "SELECT sum(n) FROM copy; DROP TABLE copy";
         assert_eq!(rows(&self.system.connect().await, sum).await, ["5050"]);
@@ -212,6 +242,30 @@ async fn other_commands_do_not_keep_an_abandoned_restore_alive() {
         setup.system.command("restore").arg("--discard").output().unwrap().status.success()
     });
     assert_eq!(refusal(&setup.system.connect().await, "TABLE copy").await.0, "42P01");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_promotion_gives_up_no_backup_for_two_failed_listings() {
+    let setup = Setup::start().await;
+    let follower = setup.hindered_follower(|store| store.listings_to_refuse = usize::MAX).await;
+    let client = follower.connect().await;
+    assert_eq!(rows(&client, "SELECT count(*) FROM t").await, ["100"]);
+    // The follower does not list by itself while it cannot look for the next manifest.
+    setup.store().listings_to_refuse = 2;
+    assert_eq!(crate::backup::warnings_of(&mut follower.command("promote")), [""; 0]);
+    assert_eq!(setup.store().listings_to_refuse, 0);
+    assert_eq!(rows(&client, "SELECT count(*) FROM t").await, ["50"]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_promotion_gives_up_no_backup_that_only_the_workers_cannot_find() {
+    let setup = Setup::start().await;
+    let follower = setup.hindered_follower(|store| store.hides_rows = true).await;
+    let complaint = fail(&mut follower.command("promote"));
+    assert!(complaint.contains("still follows"), "{complaint}");
+    setup.store().hides_rows = false;
+    succeed(&mut follower.command("promote"));
+    assert_eq!(rows(&follower.connect().await, "SELECT count(*) FROM t").await, ["50"]);
 }
 
 /// The test of the key follows the commit, and leaves time for the kill.
