@@ -147,3 +147,22 @@ So was one later change, which samples the simulator's outages at each crash.
 | --- | --- |
 | Was the checker wrong? | Yes. In seed 9002649 of `70c0e8d`, worker 0 had restarted and was not yet current when worker 2, which had just taken slice 1 over, was killed at 43.509 s. Worker 0 served from 43.542 s. Both copies had lost their memory, which excuses the `40001` that a transaction got, but no sample fell in those 33 ms. |
 | Is it as strict? | Yes. The rules that judge a refusal are unchanged. A sample reads the simulated world, so one more can record only an outage that did happen, and it draws no random number. |
+
+## What was left of the reading of `1edc6bb1`
+
+These were compared with the tests of `8c5037bc`.
+
+| finding | state |
+| --- | --- |
+| `lost_files.rs` read only after recovery, and ignored a failed deletion | Mended earlier. It reads throughout, limits the refusals to 16 and 20 s, and asserts the deletions. Every node still has 180 s to serve. |
+| The test of rows spilled for ended tasks ignored a timeout | Mended earlier. It fails on the timeout, and bounds all the bytes. |
+| No thread's share was compared with that of short queries | The assertion is back. [No test of behaviour](bugs/levels-evict-crowded-workers.md) has been found that fails without the fix. |
+| A grouping in `beyond-memory` got `53200` | [Not seen again](checks-of-the-promises.md), at the same size and under faults. With no cause and no way to repeat it, it has no case. |
+| The waits of the check of the promises are not judged in `scripts/test` | It stands. They need a quiet machine. |
+| `stopping.rs` needs its statements to stay slow | Stricter now: see below. |
+
+**`stopping.rs`** counted processor time only from when the client had its error. So a statement
+that had become quicker could run to its end, notice the cancel only then, and pass. The nodes may
+now use 5 s between the request and the error. A timeout could also strike before the statement had
+begun its work, on a slow machine. It is now doubled until the nodes have used 400 ms. All 18 tests
+passed at a load average of 140, so neither had hidden a bug.

@@ -1,8 +1,9 @@
 //! All work can be stopped, judged by the nodes' processor time and not by what the client is told.
 //!
 //! Each statement here would compute for many minutes at least. It is stopped once it is well under
-//! way, and the nodes may then use only a little more processor time before they fall idle. A slow
-//! machine passes later.
+//! way, and the nodes may then use only a little more processor time before they fall idle. That is
+//! counted from the request, so one that is only answered when the work has ended does not pass. A
+//! slow machine passes later.
 
 use std::collections::BTreeSet;
 use std::process::Command;
@@ -17,7 +18,9 @@ use crate::support::{System, allow_many_sockets, connect, rows, succeed, until};
 
 /// The processor time by which a statement is taken to be under way.
 const UNDER_WAY: Duration = Duration::from_millis(400);
-/// For all the nodes together, from when the client knows that the statement has ended.
+/// For all the nodes together, from the cancel or the deadline until the client hears of it.
+const MAX_UNTIL_TOLD: Duration = Duration::from_secs(5);
+/// The same, from when the client knows that the statement has ended.
 const MAX_AFTERWARDS: Duration = Duration::from_secs(2);
 /// The kernel counts processor time in hundredths of a second.
 const TICK: Duration = Duration::from_millis(10);
@@ -80,26 +83,47 @@ impl Nodes {
     }
 }
 
+/// A timeout that strikes before the statement is under way shows little, so a longer one follows.
 async fn stops(system: &System, nodes: &Nodes, way: Way, setup: &str, sql: &str) {
+    let mut timeout = Duration::from_millis(500);
+    while stop_once(system, nodes, (way, timeout), setup, sql).await < UNDER_WAY {
+        timeout *= 2;
+        assert!(timeout < Duration::from_secs(120), "{sql:.200} waits instead of computing");
+    }
+}
+
+/// Gives the processor time that the nodes had used when the client heard.
+async fn stop_once(
+    system: &System,
+    nodes: &Nodes,
+    (way, timeout): (Way, Duration),
+    setup: &str,
+    sql: &str,
+) -> Duration {
     let shown = format!("{way:?} of {setup}; {sql:.200}");
     let (client, connection) = tokio_postgres::connect(&system.url(), NoTls).await.unwrap();
     let connection = tokio::spawn(connection);
     rows(&client, setup).await;
     if let Way::Timeout = way {
-        rows(&client, "SET statement_timeout = '500ms'").await;
+        rows(&client, &format!("SET statement_timeout = {}", timeout.as_millis())).await;
     }
+    let at_start = nodes.processor_time();
     let stopping = async {
-        nodes.use_up(UNDER_WAY).await;
+        match way {
+            Way::Timeout => sleep(timeout).await,
+            _ => nodes.use_up(UNDER_WAY).await,
+        }
         match way {
             Way::Cancel => client.cancel_token().cancel_query(NoTls).await.unwrap(),
             Way::Timeout => {}
             Way::Disconnect => connection.abort(),
         }
-        std::future::pending().await
+        nodes.use_up(MAX_UNTIL_TOLD).await;
     };
     let error = tokio::select! {
+        biased;
         outcome = client.batch_execute(sql) => outcome.expect_err(&shown),
-        never = stopping => never,
+        () = stopping => panic!("the nodes go on computing after {shown}"),
     };
     match way {
         Way::Disconnect => assert!(error.is_closed(), "{shown}: {error:?}"),
@@ -112,6 +136,7 @@ async fn stops(system: &System, nodes: &Nodes, way: Way, setup: &str, sql: &str)
             "the nodes are still busy after {shown}"
         );
     }
+    before - at_start
 }
 
 /// `r` has many rows with few values, and `kv` has a long text under one key.
@@ -479,7 +504,9 @@ async fn a_disconnect_is_seen_behind_more_requests_than_are_read_ahead() {
         nodes.use_up(UNDER_WAY).await;
         connection.abort();
     };
-    _ = futures::join!(client.batch_execute(&endless), client.batch_execute(&long), disconnect);
+    let (outcome, ..) =
+        futures::join!(client.batch_execute(&endless), client.batch_execute(&long), disconnect);
+    assert!(outcome.is_err_and(|error| error.is_closed()));
     let before = nodes.processor_time();
     while !nodes.are_idle().await {
         assert!(nodes.processor_time() - before < 2 * MAX_AFTERWARDS, "the nodes are still busy");
