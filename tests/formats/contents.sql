@@ -64,3 +64,30 @@ ALTER TABLE note ENABLE ROW LEVEL SECURITY;
 CREATE POLICY own ON note TO reader USING (author = current_user);
 CREATE POLICY early ON note AS RESTRICTIVE FOR SELECT USING (doubled(id) < 100);
 GRANT SELECT (id, body) ON note TO reader;
+
+CREATE FUNCTION kind(n int, suffix text DEFAULT '!') RETURNS text RETURN 'int' || suffix;
+CREATE FUNCTION kind(t text) RETURNS text RETURN 'text';
+CREATE PROCEDURE tally(wanted int, INOUT total numeric DEFAULT 0) LANGUAGE plpgsql
+    SECURITY DEFINER SET search_path = public AS $$
+DECLARE line record;
+BEGIN
+    FOR line IN SELECT price FROM sale WHERE store = wanted AND id < 20 LOOP
+        total := total + line.price;
+    END LOOP;
+END $$;
+CREATE PROCEDURE tally(wanted text, OUT total bigint) LANGUAGE sql
+    AS 'SELECT count(*) FROM note WHERE author = wanted';
+REVOKE EXECUTE ON PROCEDURE tally(int, numeric) FROM PUBLIC;
+GRANT EXECUTE ON PROCEDURE tally(int, numeric) TO reader;
+COMMENT ON PROCEDURE tally(int, numeric) IS 'The first lines';
+CREATE INDEX latest_note ON note (id DESC NULLS LAST, author NULLS FIRST);
+CREATE VIEW last_line AS SELECT store, id FROM sale
+    QUALIFY row_number() OVER (PARTITION BY store ORDER BY id DESC) = 1;
+-- Asking for it leaves files of a rollup with labels.
+CREATE TABLE digit (n int PRIMARY KEY, size text);
+INSERT INTO digit SELECT n, CASE WHEN n < 2 THEN 'low' ELSE 'high' END FROM generate_series(0, 9) n;
+CREATE MATERIALIZED VIEW sizes WITH (incremental) AS
+    SELECT size, count(*) FROM heap JOIN digit USING (n) GROUP BY 1;
+CREATE TABLE customer AS SELECT n AS id, 'c' || n AS name FROM generate_series(1, 2000) n;
+DELETE FROM customer WHERE id = 7;
+VACUUM FULL customer;

@@ -18,3 +18,13 @@ SELECT count(*), sum(price) FROM sale FOR SYSTEM_TIME AS OF 'MOMENT'
 SELECT * FROM parities ORDER BY parity
 SELECT policyname, permissive, cmd FROM pg_policies WHERE tablename = 'note' ORDER BY 1
 SELECT has_column_privilege('ada', 'note', 'body', 'SELECT'), has_column_privilege('ada', 'note', 'author', 'SELECT')
+SELECT kind(1), kind(1, '?'), kind('a'::text)
+CALL tally(1)
+CALL tally('ada'::text, NULL)
+SELECT pg_get_function_arguments(oid), prokind, prosecdef, proconfig::text, proacl::text, obj_description(oid, 'pg_proc') FROM pg_proc WHERE proname = 'tally' ORDER BY 1
+SELECT pg_get_indexdef('latest_note'::regclass)
+SELECT * FROM last_line ORDER BY store
+SELECT * FROM sizes ORDER BY size
+SELECT count(*), sum(id) FROM customer
+SELECT change, count(*), sum(on_hand) FROM understudy.changes('stock', 'MOMENT', now()) GROUP BY 1 ORDER BY 1
+SELECT pg_try_advisory_xact_lock(12)

@@ -1,8 +1,8 @@
 """save.py PROGRAM FOLDER [PORT]: saves a system that PROGRAM wrote, for later releases to open.
 
-The system is killed under load, with a transaction open and one worker long dead. So it has
-checkpoints, commits that are only in the logs, and missed-change records on third workers. FOLDER
-gets its directory, a backup of it, and the answers that it gave to `questions.sql`.
+The system is killed under load, with a transaction open, an advisory lock held and one worker long
+dead. So it has checkpoints, commits that are only in the logs, and missed-change records on third
+workers. FOLDER gets its directory, a backup of it, and the answers that it gave to `questions.sql`.
 """
 
 import json
@@ -96,6 +96,7 @@ def fill_and_kill(system, run):
     answers = [(question, sql(question)) for question in questions]
 
     unfinished = session()
+    assert ask(unfinished, "DO 'BEGIN PERFORM pg_advisory_lock(12); END'")
     assert ask(unfinished, "BEGIN; DELETE FROM stock WHERE sku > 50; INSERT INTO heap TABLE late")
     acknowledged, living = [0] * WRITERS, [pid for pid in pids().values() if pid]
     writers = [

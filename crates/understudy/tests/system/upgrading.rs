@@ -61,7 +61,7 @@ impl Saved {
     async fn check_answers(&self, system: &System, has_history: bool) {
         let client = system.connect().await;
         for (question, answer) in &self.expected.answers {
-            if has_history || !question.contains("AS OF") {
+            if has_history || !["AS OF", "changes("].iter().any(|it| question.contains(it)) {
                 assert_eq!(&rows(&client, question).await, answer, "{}: {question}", self.format);
             }
         }
