@@ -12,4 +12,11 @@ that option has none. Earlier dumps still load.
 
 **Test.** `a_dump_keeps_layouts_unless_it_is_for_postgresql`.
 
-**Cost.** `pg_am` has a row for each layout in use.
+**Cost.** `pg_am` has a row for each layout in use. A program that read a layout from `reloptions`
+must use `SHOW CREATE TABLE`, or the `amname` of the table's `relam`.
+
+**Showing it in both places was considered, and cannot be done cleanly.** `pg_dump` copies every
+element of `reloptions` but a view's `check_option` into `WITH (..)`, and PostgreSQL refuses any
+that it does not know. So the catalog would have to recognise `pg_dump`, by its name or by its
+query, and answer it differently. The documents of `f17cbbe9` did not mention the option. They did
+promise that `--no-table-access-method` gives a dump for PostgreSQL, which the option broke.
