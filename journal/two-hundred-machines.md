@@ -348,3 +348,13 @@ The days lasted 8 to 20 s, in this order. None had a failure or a wrong answer.
 machines, and a p99 of 0.8 to 20. On the two workers' machines that we sampled, the commit threads
 waited for a core two thirds as long as they ran. So a basket that is sent in turn cannot stay under
 33 ms here, even on idle machines. One that is sent whole may.
+
+## The sixth run at full size
+
+**The questions.** The join with stock now merges, the council no longer pauses every statement for
+a snapshot, and a saturated machine sheds reads.
+
+1. Is the standard layout's whole day held with the standard four tills, if each transaction is sent
+   whole? Is it if each is sent in turn?
+2. Is the dashboards' p99 under 100 ms?
+3. Are the answers right through a partition and a real loss of power, under that load?
