@@ -358,3 +358,33 @@ a snapshot, and a saturated machine sheds reads.
    whole? Is it if each is sent in turn?
 2. Is the dashboards' p99 under 100 ms?
 3. Are the answers right through a partition and a real loss of power, under that load?
+
+This was `c83256be`, with the seed 82. **These were the noisiest machines so far.** About 40 of the
+workers' machines lost over a core to other tenants, and eight lost 2 or more. Half of the gateways
+lost 0.7 or more, and the bench's machine 1.5. Half of the machines answered the empty request in 15
+ms, and the last in 59. `up` took under 12 s, the `COPY` 6 s and the rest of the load 51 s.
+
+Each day had every query and the whole feed. No answer was wrong. **None was held.**
+
+| day | feed | tills | dashboard | the empty request | report | basket | failed; unsent |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 60 s | whole | 4 | 55; 406 | 59; 313 | 297; 894 | 89; 52,321 | 25; 6,197 |
+| 30 s | in turn | 4 | 58; 436 | 65; 297 | 344; 1,181 | 139; 34,051 | 12; 3,849 |
+| 60 s, with a machine lost | in turn | 64 | 72; 531 | 58; 273 | 323; 2,449 | 117; 514 | 41; 0 |
+
+Every failure was a wait of over 30 s, and all those that were listed were the join with stock.
+
+**The lost machine** was cut off for 13 s. Meanwhile it lost its power, and with that whatever it
+had not synced. The dashboards' p99 in the worst 10 s was 717 ms, and commits waited up to 3.2 s. No
+request got an error, the tables matched, and every node was serving at the end.
+
+**The merge did not make the join with stock cheaper here.** Alone it took 0.8 s, and 95 processor
+seconds for 62 days, as before. Under load 34 days took 69 and 60 took 113, so most of the cost
+follows the sale lines that are moved and indexed. We had blamed the 4 billion rows of stock. The
+profile of two machines is flat: searching is 16% of their busy time, building 9%, packing the rows
+to send 7%, and the tunnel about 26%.
+
+**Those that timed out had done nearly all their work,** by their processor times, except for two
+that we saw just after the fault. So they waited for a few machines. About 65 machines shed reads at
+some time, but a slice has only two copies, and with a fifth of the machines starved some have no
+good one.
