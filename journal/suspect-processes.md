@@ -67,8 +67,8 @@ changes a second and no other query. The figures are samples in the quick pools,
 | all else | 3,419 | 3,007 | Views are opened in one allocation. `try_join_all` gave each a task of its own. |
 | of that, the plan itself, which was not changed | 269 | 290 | |
 
-That is 0.074 ms for each worker of a wide dashboard, from 0.080, so **the goal of 0.04 is still
-missed.** An earlier pair, run one after the other, gained only 3%.
+The quick pools took 0.077 ms for each worker of a wide dashboard, against 0.083. So **the goal of
+0.04 is still missed.** An earlier pair, run one after the other, gained only 3%.
 
 ## What did not help, and what is left
 
@@ -76,7 +76,7 @@ missed.** An earlier pair, run one after the other, gained only 3%.
   with mimalloc's purging off had a third of that, but was in the cheap state, and still stalled at
   its start. So nothing was shown, and nothing was changed.
 - **Throttled threads** were our first guess for the silent seconds, since the quick pools had 454
-  threads and not 64. In the cheap state they have 65.
+  threads and not 64. With the change they have 65.
 - **Slices' locks.** In 9 s the quick pools slept 1,360 times for a slice's lock, 3.5 ms on average,
   in about 3,000 tasks. Its holder sends under it, and we take it to have been preempted on its
   [home core](cost-of-a-row.md). A view that needs no lock would save that.
