@@ -52,7 +52,9 @@ p99, in ms.
 No answer was wrong. **The whole wide day on 32 cores has not been run again.**
 
 **The price.** A paused shared process is avoided after 150 ms and not 10. Until then each query
-that needs it waits about 10 ms for a hedge of its own.
+that needs it waits for a hedge of its own. That did not show when one of four processes of 8
+workers was paused for 6 s, beside dashboards and a light feed. In two runs of each program, the
+later of which had other changes too, the dashboards' p99 in the worst 10 s was 23 ms.
 
 ## The visit
 
