@@ -47,7 +47,7 @@ the chosen option was built, so that no measurement decided it.
 | [Can a basket that is sent statement by statement take fewer rounds?](receipts.md) | Yes: the gateway also asks each standby, where rounds are long | 10.1 rounds before, 9.1 after | Yes |
 | [Can settlements cost nothing among thousands of workers?](leisure.md) | Nearly: each message and sync waits up to 100 ms for one that is needed anyway | A fifth fewer syncs, and two fifths of the messages may ride | Yes |
 | [Why was the council's leader full on 200 machines?](busy-leader.md) | One thread by mistake, and workers' questions about late peers | 19,500 such calls a second before, 500 after | Yes |
-| [What stops every statement for 0.4 s on 200 machines?](pauses-of-the-leader.md) | The council's snapshot, which encoded its log under the lock that timestamps take | Two waits of 0.15 s at each snapshot, among 384 workers | Yes |
+| [What stops every statement for 0.4 s on 200 machines?](pauses-of-the-leader.md) | The council's snapshot, which encoded its log under the lock that timestamps take | Among 384 workers, waits of 149 ms before and 10 after | Yes |
 | [What does a changed row cost on 128 workers?](cost-of-a-row.md) | Cold caches more than hand-offs: a home core for each process, and longer batches of settlements | Commit threads: 2.74 cores before, 1.90 after | Yes |
 
 ## Replication and failures

@@ -41,7 +41,16 @@ was 0.5%, encoding the entries 5.5%, and freeing them 1.9%.
 | Go on appending to the old file while the new one is written | Not built. It would matter only with a member down. |
 
 With 384 workers on one machine and 700 baskets a second, one client took a timestamp every 3 ms.
-Before, its four longest waits in a minute were 149, 146, 41 and 32 ms, all at the one snapshot.
+Each figure is from one run of a minute, which had one snapshot on each member.
+
+| ms | before | after |
+| --- | --- | --- |
+| the longest waits for a timestamp at the snapshots | 149, 146, 41, 32 | 10 or less |
+| the longest time without a commit | 152 | 40 |
+| basket: p50; p99; worst | 5.6; 55; 206 | 6.9; 56; 194 |
+
+The second run had a slow spell at another moment, with timestamps of up to 18 ms. Its cause was
+not looked for. Tests were running on the other cores.
 
 ## Dropped tables
 
@@ -58,12 +67,18 @@ A timestamp asked one follower, and only one was sent each entry at once. On tho
 saved little: the leader sent its followers 50,000 and 43,000 segments, since the quicker one kept
 changing. Where a round to another machine is long, both are now asked, and the first will do.
 
-In the simulator, a follower that pauses now adds nothing to a commit or a timestamp.
+In the simulator, a follower that pauses now adds nothing to a commit or a timestamp. Real processes
+were given round trips of 2.6 ms, and each machine's packets were held for 3% of the time, in spells
+of 10 ms. In two pairs of runs a basket's p50 went from 36.6 and 35.3 ms to 35.0 and 33.9. Its p99,
+of 56 to 59 ms, and the dashboards did not change. The later program had this page's other changes
+too, but that system had 16 workers and a small state, and dropped no table.
 
 ## A pipeline that prepares its statements
 
 A named `Parse` ended a run of held statements, so a connection's first baskets went to their slices
-in turn. It now passes them, and the name is taken back if they are run again.
+in turn. It now passes them, and the name is taken back if they are run again. With round trips of
+40 ms, an insert and an update that were prepared in their own pipeline took 250 ms, against 331.
+That is six rounds against eight.
 
 ## Wrong guesses
 
@@ -72,4 +87,4 @@ in turn. It now passes them, and the name is taken back if they are run again.
   with it, and 3.05 and 3.06 with CUBIC.
 - **A cheap gain in processor time.** Half of the wide day on 16 cores, with a real disk, spent 6.6
   cores on the threads for commits. Syncs were 17% of that, sockets 11%, waking another thread 11%,
-  and applying entries 7%. Baskets took 12 ms, so on the wide day they fall behind for want of cores.
+  and applying entries 7%. Baskets took 12 ms there, with two fifths of the cores idle.
