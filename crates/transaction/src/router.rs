@@ -22,8 +22,8 @@ use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 use understudy_council::{Client, CouncilError};
 use understudy_fallback::SyncGroups;
 use understudy_host::{
-    Bug, DOUBTFUL_AFTER, DOWN_AFTER, Host, MIN_OUTAGE_WAIT, NetworkError, Obstacle, Retry, Service,
-    TAKEOVER_TIMEOUT, WaitTimer, coarsely, codec, probe,
+    Bug, DOUBTFUL_AFTER, DOWN_AFTER, Host, LOST_AFTER, MIN_OUTAGE_WAIT, NetworkError, Obstacle,
+    Retry, Service, TAKEOVER_TIMEOUT, WaitTimer, coarsely, codec, probe,
 };
 use understudy_placement::{Map, Member, NodeId, Roles, SliceId, WorkerId};
 
@@ -47,6 +47,9 @@ const PAUSE_PER_REQUEST: Duration = Duration::from_micros(75);
 /// A request that nobody waits for is kept waiting at each of its steps. It is late only after so
 /// many times the leisure.
 const LEISURELY_STEPS: u32 = 6;
+
+/// A request that has only lost messages is not taken to hang until it has lost so many.
+const MAX_LOST_MESSAGES: u32 = 20;
 
 const REFRESH_GAP: Duration = Duration::from_millis(200);
 
@@ -93,7 +96,14 @@ struct RetryState {
     /// The latest answer, if it was that the slice has no second disk to write to.
     no_second_disk: Option<TransactionError>,
     was_refused: bool,
+    lost_messages: u32,
     retry: Retry,
+}
+
+impl RetryState {
+    fn has_failed(&self) -> bool {
+        self.was_refused || self.lost_messages > 0
+    }
 }
 
 /// `None` if the message was lost.
@@ -362,7 +372,7 @@ impl Router {
                 return Err(error);
             }
             // A large answer that nobody awaits any longer is outside its gateway's limit on them.
-            let has_failed = retry_state.was_refused || retry_state.damage.is_some();
+            let has_failed = retry_state.has_failed() || retry_state.damage.is_some();
             let is_silent = self.is_silent(map.roles(slice).acting);
             let is_overdue = started.elapsed() >= DOUBTFUL_AFTER || is_silent;
             let hedges =
@@ -412,9 +422,10 @@ impl Router {
                 (retry_state.was_refused, retry_state.no_second_disk) = (true, Some(error));
                 self.refresh(slice);
             }
-            None | Some(Err(TransactionError::TryOtherCopy { .. })) => {
+            failure @ (None | Some(Err(TransactionError::TryOtherCopy { .. }))) => {
                 retry_state.no_second_disk = None;
-                retry_state.was_refused = true;
+                retry_state.was_refused |= failure.is_some();
+                retry_state.lost_messages += u32::from(failure.is_none());
                 self.refresh(slice);
             }
             answered => return answered,
@@ -448,13 +459,22 @@ impl Router {
             return retry_state.no_second_disk.clone();
         }
         // Only a slice whose roles must change needs the council.
-        let needs_council = retry_state.was_refused
+        let needs_council = retry_state.has_failed()
             || self.is_silent(roles.acting)
             || self.host.has_stalled_disk(roles.acting.worker.into());
         if !needs_council || !has_outwaited(Obstacle::Outage) {
             return None;
         }
-        let hung = || has_outwaited(Obstacle::Hang).then(|| self.unavailable(slice));
+        // A long backlog may cost a request a few messages, and its worker a prompt ping.
+        let acting = roles.acting.worker.into();
+        let is_stuck = || {
+            retry_state.was_refused
+                || retry_state.lost_messages >= MAX_LOST_MESSAGES
+                || self.host.silence_of(acting) >= LOST_AFTER
+                || self.host.has_stalled_disk(acting)
+        };
+        let hung =
+            || (has_outwaited(Obstacle::Hang) && is_stuck()).then(|| self.unavailable(slice));
         self.council.outage().map(TransactionError::from).or_else(hung)
     }
 

@@ -1,9 +1,10 @@
 //! Delays between machines cost time while they last, and nothing afterwards.
 
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
-use understudy_host::{MachineId, Service};
+use understudy_host::{HUNG_AFTER, MachineId, Service};
 use understudy_placement::{CouncilId, WorkerId};
 
 use crate::bulk::load;
@@ -73,6 +74,30 @@ fn a_bulk_write_excuses_no_silence_on_a_quick_link_and_no_long_one_on_a_slow_lin
             system.world.set_distance_ms(system.world.machine_of(WorkerId(3)), 0);
             system.world.resume(WorkerId(3));
         });
+    }
+}
+
+#[test]
+fn a_request_behind_a_long_backlog_is_given_up_only_if_its_messages_keep_being_lost() {
+    for (losses, expected) in [(3, "00000"), (u32::MAX, "58000")] {
+        let scenario = async |system: System| {
+            system.open(0..1).await;
+            let (mut reader, calls) = (system.begin(1).await, AtomicU32::new(0));
+            system.world.filter_calls(move |_, _, service, _| {
+                service != Service::Lookup || calls.fetch_add(1, Relaxed) >= losses
+            });
+            if losses < u32::MAX {
+                let backlog = HUNG_AFTER + Duration::from_secs(10);
+                (0..WORKERS).for_each(|it| {
+                    system.world.hold_calls(WorkerId(it), Service::Lookup, backlog);
+                });
+            }
+            let began = Instant::now();
+            assert_eq!(sqlstate(reader.balances(&[0]).await), expected);
+            assert!(began.elapsed() >= HUNG_AFTER);
+            system.world.heal();
+        };
+        once_with(Options::default(), |_| (), scenario);
     }
 }
 
