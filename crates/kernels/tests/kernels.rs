@@ -38,12 +38,16 @@ fn domain(random: &mut StdRng) -> (ArrayRef, bool) {
 }
 
 /// Skewed keys, and for each row the positions of its values in their domains.
-fn rows(domains: &[(ArrayRef, bool)], random: &mut StdRng) -> (Vec<ArrayRef>, Vec<Vec<i64>>) {
+fn rows(
+    domains: &[(ArrayRef, bool)],
+    null_shares: [f64; 4],
+    random: &mut StdRng,
+) -> (Vec<ArrayRef>, Vec<Vec<i64>>) {
     let count = [0, 1, 7, 300, 5000][random.random_range(0..5)];
     let (mut keys, mut rows) = (Vec::new(), vec![Vec::new(); count]);
     for (values, has_twins) in domains {
         let (power, reach) = (random.random_range(1..4), random.random_range(1..=values.len()));
-        let null_share = [0.0, 0.0, 0.2, 1.0][random.random_range(0..4)];
+        let null_share = null_shares[random.random_range(0..4)];
         let is_unique = random.random_bool(0.2);
         let pick = |row: usize| match is_unique {
             true => (row % values.len()) as u32,
@@ -109,8 +113,10 @@ fn an_index_gives_just_the_pairs_with_equal_keys_in_order() -> Result<()> {
         let domains = Vec::from_iter(domains.filter(suits).take(count));
         let nulls_match = random.random_bool(0.4);
         let nulls = [NullEquality::NullEqualsNothing, NullEquality::NullEqualsNull];
+        // Null in the last key rules out merging.
+        let shares = if seed < 6000 { [0.0, 0.0, 0.2, 1.0] } else { [0.0, 0.0, 0.0, 0.2] };
         let ((mut ours, mut our_rows), (mut theirs, mut their_rows)) =
-            (rows(&domains, random), rows(&domains, random));
+            (rows(&domains, shares, random), rows(&domains, shares, random));
         let (bits, mut reserved) = ([62, 62, 9][random.random_range(0..3)], 0);
         if arrival == Arrival::Ordered && random.random_bool(0.9) {
             put_in_order(&mut theirs, &mut their_rows, random);
