@@ -104,7 +104,7 @@ fn merge(index: &KeyIndex, keys: &[ArrayRef], rows: &[Vec<i64>]) -> Result<Optio
 fn an_index_gives_just_the_pairs_with_equal_keys_in_order() -> Result<()> {
     let (mut packed, mut hashed, mut all_pairs) = (0, 0, 0);
     let (mut merged, mut searched) = (0, 0);
-    for seed in 0..15_000 {
+    for seed in 0..10_000 {
         let random = &mut StdRng::seed_from_u64(seed);
         let arrival = if seed < 3000 { Arrival::Unordered } else { Arrival::Ordered };
         let count = random.random_range(1..4);

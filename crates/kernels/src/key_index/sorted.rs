@@ -22,6 +22,8 @@ use crate::{LISTED_AT_ONCE, select};
 const RADIX_BITS: usize = 9;
 /// If a batch spans more codes than this for each of its rows, it is the rows that are looked for.
 const MAX_CODES_PER_ROW: usize = 2;
+/// The places of so many binary searches stay in registers.
+const SEARCHES_AT_ONCE: usize = 8;
 
 pub(super) struct Sorted(Vec<i64>);
 
@@ -187,28 +189,39 @@ fn ascend_within<T: Copy + Ord>(ends: &[u32], keys: &[T]) -> bool {
 
 /// For each code, the last run whose prefix is no greater. The first run's is no greater than any.
 fn runs_of(codes: &[i64], runs: &[Run]) -> Vec<u32> {
-    let search = |run: &Run| Search { at: 0, end: codes.len() as u32, target: run.prefix };
-    let mut searches = Vec::from_iter(runs.iter().map(search));
-    carry_out(&mut searches, codes, codes.len());
-    let (mut numbers, mut latest) = (vec![0; codes.len() + 1], 0);
-    searches.iter().zip(0..).for_each(|(search, nth)| numbers[search.at as usize] = nth);
-    for number in &mut numbers {
-        latest = latest.max(*number);
-        *number = latest;
+    let (mut numbers, mut nth, mut run) = (vec![0; codes.len()], 0, 0);
+    while let (Some(&code), Some(next)) = (codes.get(nth), runs.get(run + 1)) {
+        let is_beyond = next.prefix <= code;
+        numbers[nth] = run as u32;
+        (nth, run) = (nth + usize::from(!is_beyond), run + usize::from(is_beyond));
     }
+    numbers[nth..].fill(run as u32);
     numbers
 }
 
-/// Each search takes one step in turn, so that none waits for its own last load. None may begin
-/// with more than `longest` values before its end.
+/// None of them may begin with more than `longest` values before its end.
 fn carry_out<T: Copy + Into<i128>>(searches: &mut [Search], values: &[T], longest: usize) {
-    for step in (0..=longest.ilog2()).rev().map(|power| 1 << power) {
-        for Search { at, end, target } in &mut *searches {
+    let (groups, rest) = searches.as_chunks_mut::<SEARCHES_AT_ONCE>();
+    groups.iter_mut().for_each(|group| in_step(group, values, longest));
+    rest.iter_mut().for_each(|one| in_step(std::array::from_mut(one), values, longest));
+}
+
+/// Each search takes one step in turn, so that none waits for its own last load.
+#[inline(always)]
+fn in_step<T, const COUNT: usize>(searches: &mut [Search; COUNT], values: &[T], longest: usize)
+where
+    T: Copy + Into<i128>,
+{
+    let (mut places, mut step) = (searches.each_ref().map(|it| it.at), 1 << longest.ilog2());
+    while step > 0 {
+        for (at, Search { end, target, .. }) in places.iter_mut().zip(&*searches) {
             let next = (*at + step).min(*end);
             let is_before = values[next as usize - 1].into() < i128::from(*target);
             *at = select_unpredictable(is_before, next, *at);
         }
+        step /= 2;
     }
+    searches.iter_mut().zip(places).for_each(|(search, at)| search.at = at);
 }
 
 /// In the order of these bits. Those beneath them must ascend already, and those above be zero.

@@ -150,7 +150,6 @@ impl Left {
                 }];
             }
         }
-        let is_divided = slices.is_some();
         let mut rows_left: usize = pieces.iter().map(|piece| piece[0][0].len()).sum();
         let mut indexing = |piece: Vec<Vec<ArrayRef>>| {
             let held = Vec::from_iter(piece.into_iter().flatten());
@@ -167,9 +166,6 @@ impl Left {
             async move {
                 let index =
                     RowIndex::new(rows?, keys, nulls, arrival, &mut |it| memory.try_grow(it))?;
-                if is_divided {
-                    index.rows.columns().iter().for_each(bring_into_cache);
-                }
                 memory.resize(index.bytes().min(memory.size()));
                 Ok(Built {
                     index: Arc::new(index),
@@ -185,15 +181,6 @@ impl Left {
                 Left::BySlice(slices.into_iter().zip(pieces).collect())
             }
         })
-    }
-}
-
-/// A piece's rows were put together long before their slice is read, and will be taken at random.
-/// Reading them in order first lets the processor fetch ahead.
-fn bring_into_cache(column: &ArrayRef) {
-    const LINE_BYTES: usize = 64;
-    if let Some(values) = column.to_data().buffers().first() {
-        std::hint::black_box(values.iter().step_by(LINE_BYTES).fold(0, |all, byte| all ^ byte));
     }
 }
 
