@@ -121,6 +121,7 @@ the chosen option was built, so that no measurement decided it.
 | [How is the slowest machine kept from setting the pace?](slowest-machine.md) | Machines tell their speed; hedge only to peers that have time | With a slowed machine and four times the heavy queries, dashboard p99 fell from 171 ms to 45 | Yes |
 | [How are large joins and distinct counts computed?](own-hash-join.md) | Packed keys behind a Bloom filter, and bitmaps that are shuffled as words | The join with stock: 123 ns a row before, 81 after | Yes; both miss their goals |
 | [How does a large join stay in the cache, and send less?](joins-by-slice.md) | An index for each slice, packed integers, and fewer lanes | The join with stock took a tenth less time on one machine | Yes; not measured between machines |
+| [How does a join use the order in which a table is stored?](merging-with-blocks.md) | A sorted index for each slice, merged with blocks whose order is checked | The join with stock took a fifth less time on one machine | Yes; not measured between machines |
 | [What happens when an estimate is wrong?](wrong-estimates.md) | Count what proves large, and plan again past a limit | 32 rows reach the gateway, where 80 million did | Yes |
 | [How are the latest earlier row, and a recursion by key, found?](nearest-matches.md) | An index that is read from one end, and one that is kept between rounds | 90 s before, 0.07 after; 86 s before, 0.29 after | Yes |
 | [Can a function of a time skip segments?](ranges-of-times.md) | It also becomes a range of its column | A month reads 0.4 million rows, and not 10 million | Yes |
