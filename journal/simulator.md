@@ -270,3 +270,11 @@ real one also asks each member for its seats, and now they do too. 2,600 seeds o
 move nodes then passed, and so did all six of those. A second reader, a model, noted that they read
 the members' memory whatever the network does. So they could hide a hang in which no member that has
 the new seats can be reached.
+
+**Supervisors that are cut off.** One now hears nothing from a member that is paused, is on a
+machine that is away, or is cut off from any node of its own machine. Without a majority it also
+starts only a move to its own machine. 200 seeds of interrupted healing then passed. The supervisors
+still share one line to the leader, and one record of the seats.
+
+**The two pinned seeds had stopped reaching their cases.** At `8c5037bc`, 41008841 and 65041000997
+each passed with its fix taken out. Scenarios that force the two cases have taken their places.

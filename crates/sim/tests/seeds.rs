@@ -492,18 +492,3 @@ fn catches_hearing_a_member_whose_list_is_stale() {
         matches!(it, Violation::WrongAnswer(_) | Violation::Cycle(_))
     });
 }
-
-/// These seeds reach their cases only as long as the protocols send the same messages.
-fn replay(seed: u64) {
-    simulate(seed, None).verdict.unwrap();
-}
-
-#[test]
-fn a_move_is_followed_although_every_process_died_before_a_supervisor_heard_of_it() {
-    replay(65_041_000_997);
-}
-
-#[test]
-fn an_outage_that_begins_with_a_failed_sync_is_seen_however_short() {
-    replay(41_008_841);
-}

@@ -36,14 +36,7 @@ use crate::plan::Regime;
 use crate::system::System;
 
 pub async fn inject(system: &Arc<System>) -> Result<(), Violation> {
-    let (world, dice) = (system.world.clone(), system.dice.clone());
-    let mut faults = Faults {
-        system: system.clone(),
-        world,
-        dice,
-        backups: BTreeMap::new(),
-        lag_ms: Cell::new(0),
-    };
+    let mut faults = Faults::new(system);
     for _ in 0..faults.dice.roll(1..=3) {
         if faults.dice.percent(1) {
             // Long enough for deep compactions, and for the council to trim its own log.
@@ -103,6 +96,16 @@ fn note(fault: &str, node: Option<NodeId>) {
 }
 
 impl Faults {
+    fn new(system: &Arc<System>) -> Faults {
+        Faults {
+            system: system.clone(),
+            world: system.world.clone(),
+            dice: system.dice.clone(),
+            backups: BTreeMap::new(),
+            lag_ms: Cell::new(0),
+        }
+    }
+
     /// Lets the clients run flat out for a while, and a little longer, into whatever comes next.
     async fn work(&self, milliseconds: RangeInclusive<u64>) {
         let duration = self.dice.milliseconds(milliseconds);
@@ -333,5 +336,35 @@ impl Faults {
         tokio::time::sleep(Duration::from_millis(self.lag_ms.take())).await;
         // A node may halt over a disk's fault a moment after the fault has ended.
         self.system.nodes().into_iter().for_each(|node| self.revive(node));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use understudy_host::simulated;
+
+    use super::*;
+    use crate::outages::Outage;
+    use crate::plan::Plan;
+
+    /// No time passes, so no periodic sample can see it.
+    #[test]
+    fn an_outage_that_begins_with_a_failed_sync_is_seen_however_short() {
+        observer::begin();
+        simulated::run(0, async |world| {
+            let plan = Plan::of_seed(0, &Dice::new(&world));
+            let system = System::start(world, plan, crate::clients::start);
+            system.until_whole().await.unwrap();
+            let slices_out = || {
+                let now = Instant::now();
+                let outages = system.stalls.lock().outages.during(&(now..=now));
+                outages.iter().filter(|it| matches!(it, Outage::Slice { .. })).count()
+            };
+            let (faults, workers) = (Faults::new(&system), system.worker_nodes());
+            workers[1..].iter().for_each(|&worker| faults.destroy(worker));
+            let before = slices_out();
+            faults.fail_syncs(workers[0]);
+            assert!(slices_out() > before);
+        });
     }
 }

@@ -2,7 +2,8 @@
 //!
 //! These are more careless than real ones. A process whose node has been moved runs on until the
 //! round ends, and no address keeps it out. A node starts with the seats under which it was seated,
-//! however much has changed since.
+//! however much has changed since. The supervisors share the operator's line to the council, so
+//! each is taken to be cut off from any member that one of its machine's nodes is cut off from.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
@@ -14,8 +15,8 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::sleep;
 use understudy_council::{Attendance, Fleet, MemberAddress, Room, Seating, Seats};
-use understudy_host::MachineId;
 use understudy_host::simulated::LeftBehind;
+use understudy_host::{MachineId, Service};
 use understudy_placement::{NodeId, Site};
 use understudy_worker::FormerDirectory;
 
@@ -151,7 +152,7 @@ impl System {
         let mut known = None;
         loop {
             sleep(IDLE_PAUSE).await;
-            if self.machines.is_away(machine) {
+            if self.machines.is_away(machine) || self.seats_in_reach_of(machine).is_empty() {
                 continue;
             }
             let redundant = self.redundant_directories(machine).await;
@@ -159,7 +160,7 @@ impl System {
             let room = Some(self.machines.tidy(machine, may_go));
             let attendance = Attendance { host: host.into(), known, room, kept: Vec::new() };
             let Ok(answer) = self.operator.attend(attendance).await else {
-                self.seats_of_running_members().into_iter().for_each(|seats| self.follow(seats));
+                self.ask_members(machine);
                 continue;
             };
             if let Some(seats) = answer.seats {
@@ -169,11 +170,36 @@ impl System {
         }
     }
 
-    /// Whom a real supervisor asks while there is no majority, which may need a member to be moved.
-    fn seats_of_running_members(&self) -> Vec<Arc<Seats>> {
-        let state = self.machines.state.lock();
-        let running = state.known_to.iter().filter(|(member, _)| self.world.is_running(**member));
-        running.map(|(_, seats)| seats.borrow().clone()).collect()
+    /// A real supervisor does so while there is no majority, which may need a member to be moved.
+    /// It can start only the nodes that have come to its own machine.
+    fn ask_members(self: &Arc<System>, machine: u32) {
+        for seats in self.seats_in_reach_of(machine) {
+            let before = self.machines.seats();
+            let has_come = |(&node, &home): (&NodeId, &u32)| {
+                seats.generation(node) != before.generation(node)
+                    && seats.machine(node, home) == machine
+            };
+            if seats.supersedes(&before) && self.machines.fleet.homes.iter().any(has_come) {
+                observer::count("healing: a supervisor hears of a move without a majority");
+                self.follow(seats);
+            }
+        }
+    }
+
+    /// What each member knows that would answer the machine's supervisor now.
+    fn seats_in_reach_of(&self, machine: u32) -> Vec<Arc<Seats>> {
+        let (world, machines) = (&self.world, &self.machines);
+        let mut callers = machines.nodes_on(machine);
+        callers.push(NodeId::Operator);
+        let answers = |&member: &NodeId| {
+            let is_cut =
+                |&caller: &NodeId| world.is_cut(caller, member) || world.is_cut(member, caller);
+            let home = machines.machine_of(member);
+            world.is_serving(member, Service::Council)
+                && (home == machine || !machines.is_away(home) && !callers.iter().any(is_cut))
+        };
+        let known_to = machines.state.lock().known_to.clone();
+        known_to.iter().filter(|it| answers(it.0)).map(|it| it.1.borrow().clone()).collect()
     }
 
     /// The workers that have given up directories there, which pass a real supervisor's test.
@@ -233,5 +259,51 @@ impl System {
             self.world.place(node, MachineId(to.into()));
             self.boot(node);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::time::timeout;
+    use understudy_council::Move;
+    use understudy_host::simulated;
+
+    use super::*;
+    use crate::dice::Dice;
+    use crate::plan::FIRST_HEALING_SEED;
+
+    /// No supervisor runs until the member has been moved and the majority has gone.
+    #[test]
+    fn without_a_majority_a_move_is_heard_of_from_a_member_that_can_be_reached() {
+        observer::begin();
+        simulated::run(0, async |world| {
+            let plan = Plan::of_seed(FIRST_HEALING_SEED, &Dice::new(&world));
+            let system = System::start(world.clone(), plan, crate::clients::start);
+            system.until_whole().await.unwrap();
+            let members = system.council_nodes();
+            let (survivor, node, spare) = (members[0], members[1], system.plan.machines);
+            let from = system.machines.machine_of(node);
+            world.kill(node);
+            let wanted = Move { node, generation: 0, from, to: spare, port: 0 };
+            assert!(system.operator.reseat(wanted).await.unwrap());
+            sleep(Duration::from_secs(2)).await;
+            members[2..].iter().for_each(|&member| world.kill(member));
+            let is_started = async || {
+                _ = timeout(Duration::from_secs(30), system.supervise()).await;
+                world.is_running(node)
+            };
+
+            world.cut(survivor, NodeId::Operator);
+            assert!(!is_started().await);
+            world.heal();
+            world.pause(survivor);
+            assert!(!is_started().await);
+            world.resume(survivor);
+            system.machines.take_away(spare);
+            assert!(!is_started().await);
+            system.machines.bring_back(spare);
+            assert!(is_started().await);
+            assert_eq!(system.machines.machine_of(node), spare);
+        });
     }
 }
