@@ -108,12 +108,15 @@ impl Host {
     }
 
     /// The allowance for what a bulk write may have queued on the link to `node`. It goes by the
-    /// slowest of the latest round trips, since a queue grows faster than their median does.
+    /// second slowest of the latest round trips. A queue grows faster than their median does, and
+    /// the slowest may have met a pause.
     pub fn allowance_for_backlog(&self, node: NodeId) -> Duration {
         let is_in_bulk = self.bulk_step_at.lock().is_some_and(|at| at.elapsed() < BULK_WRITE_LASTS);
         let links = self.latencies.0.lock();
         let link = links.get(&node).filter(|link| is_in_bulk && link.machine.is_some());
-        allowance_for(link.and_then(|link| link.latest.into_iter().max()).unwrap_or_default())
+        let mut latest = link.map(|link| link.latest).unwrap_or_default();
+        latest.sort_unstable();
+        allowance_for(latest[ROUND_TRIPS_KEPT - 2])
     }
 
     /// The usual round trip of the best link to each machine, or `None` if all its nodes are down.

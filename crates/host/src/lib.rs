@@ -105,7 +105,7 @@ pub struct Host {
     beat: Arc<in_step::Beat>,
     speeds: speeds::SharedSpeeds,
     bulk_steps: Arc<Semaphore>,
-    /// When any node of the process last began one.
+    /// When any node of the process last began one of a write.
     bulk_step_at: Arc<Mutex<Option<Instant>>>,
     planted: Option<Bug>,
 }
@@ -192,13 +192,22 @@ impl Host {
         if items <= FEW { work() } else { self.compute(work).await }
     }
 
-    /// Like [`compute`](Self::compute), for a step of a large write, which [makes
+    /// Like [`compute_in_bulk`](Self::compute_in_bulk), for a step of a large write, whose rows may
+    /// [fill the links](Self::allowance_for_backlog).
+    pub async fn write_in_bulk<T: Send + 'static>(
+        &self,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        *self.bulk_step_at.lock() = Some(Instant::now());
+        self.compute_in_bulk(work).await
+    }
+
+    /// Like [`compute`](Self::compute), for a step of a large job, which [makes
     /// way](Self::make_way).
     pub async fn compute_in_bulk<T: Send + 'static>(
         &self,
         work: impl FnOnce() -> T + Send + 'static,
     ) -> T {
-        *self.bulk_step_at.lock() = Some(Instant::now());
         let turn = self.bulk_steps.clone().acquire_owned().await;
         self.result_of(move || (work(), turn).0, |work| self.tasks.compute_in_bulk(work)).await
     }

@@ -429,7 +429,7 @@ impl BatchSender {
                     let rows = self
                         .router
                         .host
-                        .compute_in_bulk(move || encode(&batches, &row_indices))
+                        .write_in_bulk(move || encode(&batches, &row_indices))
                         .await?;
                     self.send(slice, batch, action, snapshot, BulkRows::Listed(rows)).await
                 }

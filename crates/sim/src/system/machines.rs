@@ -171,7 +171,7 @@ impl System {
     }
 
     /// A real supervisor does so while there is no majority, which may need a member to be moved.
-    /// It can start only the nodes that have come to its own machine.
+    /// It acts only if a node has come to its own machine. All the moves are then followed.
     fn ask_members(self: &Arc<System>, machine: u32) {
         for seats in self.seats_in_reach_of(machine) {
             let before = self.machines.seats();
@@ -301,6 +301,9 @@ mod tests {
             world.resume(survivor);
             system.machines.take_away(spare);
             assert!(!is_started().await);
+            // The survivor then knows of the move only from its disk.
+            world.kill(survivor);
+            system.boot(survivor);
             system.machines.bring_back(spare);
             assert!(is_started().await);
             assert_eq!(system.machines.machine_of(node), spare);

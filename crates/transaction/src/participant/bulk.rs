@@ -140,7 +140,7 @@ impl SliceRequest<'_> {
             Ok((Write::bulk(&store, slice, table, statement, action, &[batch])?, footprint))
         };
         let began = Instant::now();
-        let built = self.host().compute_in_bulk(build).await;
+        let built = self.host().write_in_bulk(build).await;
         let (mut write, mut footprint) =
             built.map_err(|error| self.explain_bulk(request, error))?;
         let _pinned = self.copy.pin(write.files());
@@ -157,7 +157,7 @@ impl SliceRequest<'_> {
                         footprint.test_ranges();
                         write.fetch().map(|()| (write, footprint))
                     };
-                    let fetched = self.host().compute_in_bulk(fetch).await;
+                    let fetched = self.host().write_in_bulk(fetch).await;
                     (write, footprint) = fetched.map_err(|error| self.explain(error))?;
                 }
                 StepResult::Blocked(blocked) => {

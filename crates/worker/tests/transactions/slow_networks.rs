@@ -101,6 +101,26 @@ fn a_request_behind_a_long_backlog_is_given_up_only_if_its_messages_keep_being_l
     }
 }
 
+#[test]
+fn one_late_heartbeat_in_a_bulk_write_excuses_no_silence() {
+    for rested_ms in [100, 300, 600] {
+        transcript_with(Options { is_spread: true, ..Options::default() }, async |system| {
+            load(&system, 600).await;
+            sleep(Duration::from_secs(2)).await;
+            let before = failovers(&system);
+            system.world.pause(WorkerId(3));
+            sleep(Duration::from_millis(700)).await;
+            system.world.resume(WorkerId(3));
+            sleep(Duration::from_millis(rested_ms)).await;
+            assert_eq!(failovers(&system), before);
+            system.world.pause(WorkerId(3));
+            sleep(Duration::from_millis(2_000)).await;
+            assert!(failovers(&system) > before, "after {rested_ms} ms");
+            system.world.resume(WorkerId(3));
+        });
+    }
+}
+
 fn pause_a_worker_as_the_network_heals(machines: [u64; WORKERS as usize]) {
     for (one_way, healed_for) in [(300, 0), (500, 0), (500, 500), (700, 100), (700, 900)] {
         transcript_with(Options { is_spread: true, ..Options::default() }, async |system| {
