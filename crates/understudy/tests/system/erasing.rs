@@ -95,6 +95,9 @@ async fn nothing_is_left_of_a_deleted_row_or_a_dropped_column_beside_a_feed() {
     rows(&client, &format!("UPDATE customer SET card = '{SECRET}' WHERE id % 1000 = 1")).await;
     rows(&client, "ALTER TABLE customer DROP card").await;
     erase(&system, &client, "").await;
+    let of_every_node = files_under([system.directory.path().to_owned()]);
+    assert!(of_every_node.len() > files(&system).len());
+    assert_eq!(having(SECRET.as_bytes(), of_every_node), [] as [PathBuf; 0]);
     stops.store(true, Relaxed);
     let totals = format!("299999 {}", feed.await.unwrap());
     let (query, now) = ("SELECT count(*), sum(visits) FROM customer", as_of_now(&client).await);
