@@ -227,6 +227,10 @@ behind a thin link. The host was busy.
 
 *After* also has [the patience with busy readers](bugs/busy-reader-loses-its-connections.md).
 
+Those runs went by the slowest of five round trips. A review found that one pause could then put off
+an eviction past the promised 3 s, and that a rollup's pass counted as a bulk write. It now goes by
+the second slowest, and only for writes.
+
 At 15 Mbit/s the machine is left behind either way, and the load is the quicker for it.
 
 **The batch** of 80 million rows took 4.3 s on the four machines, and 11.6 s with one stopped for

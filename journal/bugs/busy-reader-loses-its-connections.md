@@ -26,4 +26,8 @@ had a reader that stopped under more calls than the sockets hold.
 to be cured. We did not trace the 8 timeouts. A backlog that fits in the sender's buffer holds up no
 write, and can still break its connection.
 
+A review found two more, by reading. At round trips of 120 ms or more, the socket's other review
+keeps putting the usual limit back. And behind a closed window a partition shows only after two
+unanswered probes, which may take 11 to 30 s.
+
 **Cost.** Up to two more system calls for a write that has to wait.
