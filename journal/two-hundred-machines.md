@@ -389,3 +389,8 @@ to send 7%, and the tunnel about 26%.
 that we saw just after the fault. So they waited for a few machines. About 65 machines shed reads at
 some time, but a slice has only two copies, and with a fifth of the machines starved some have no
 good one.
+
+## The seventh run at full size
+
+**The questions** are the sixth run's first two, which its machines left open, now for the finished
+program. If the day is held, what do a lost machine and the nightly batch cost it?
