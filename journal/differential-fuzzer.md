@@ -87,3 +87,40 @@ support 1.7%.
 **One template was narrowed.** `corr`, `regr_slope` and `regr_r2` divide by a variance. Over equal
 values that is nothing but rounding error, which depends on the order of rows that tie. Seed 715
 found this. These three are now generated only over a total order, where the digits must agree.
+
+## On `0c143543`, beside other work
+
+These runs had the lowest priority, on 32 cores whose load average rose from 16 to 770. The seven
+that finished compared 38,311 statements, and found no difference. Three more were interrupted
+before they printed their counts. Those had found no wrong answer, but three timeouts.
+
+| options | seeds | statements | kills | failures |
+| --- | --- | --- | --- | --- |
+| none | 11000 | 10,108 | 0 | 0 |
+| `--shared-processes` | 11001 | 6,067 | 0 | 0 |
+| `--miniature --kill` | 12000, 12001 | 8,877 | 157 | 0 |
+| `--miniature --shared-processes` | 13000, 13002 | 8,833 | 0 | 0 |
+| all three | 13001 | 4,426 | 49 | 0 |
+| `--miniature --kill` | 12002 | interrupted | unknown | 0 |
+| all three | 13003 | interrupted | unknown | 2 timeouts |
+| `--little-memory` | 14000 | interrupted | 0 | 1 timeout |
+| `--little-memory`, on the earlier `c83256be` | 4, and round 0 of 3 | 832 | 0 | 1 timeout |
+
+**The timeouts** are of two minutes, and each ended its round. In each, the statement's usual plan
+had already given the right answer.
+
+| seed and round | plan | run again alone |
+| --- | --- | --- |
+| 4 0 | compiled | It took 3 to 5 s, and agreed. Four at once took 8 to 40 s each, so it probably queued behind other rounds. |
+| 14000 3 | without the optional rules | It took 63 s at a load of 680, and at most 12 s of the gateway's processor time. |
+| 13003 5 and 10 | without the optional rules | Both are `max` in a subquery that is correlated by `<`. Round 5 agreed without `--kill`. **The cause is not known.** Kills may have restarted a slow statement again and again. |
+
+**Seed 3 does not hang.** With `--little-memory`, its round 0 had seemed to stall at statement 119.
+But those runs had been cut off from outside after 60 to 80 s, and the round takes about three and a
+half minutes on a busy machine. All its 200 answers agreed. That statement returns 245,594 rows in
+0.75 s, against PostgreSQL's 2.2 to 2.6 s, and the fuzzer asks us for it four times.
+
+**The [merging join](merging-with-blocks.md) with little memory** was checked by hand, since the
+fuzzer's large table has only a dense key. With 128 MiB, a table of 6 million rows and two sparse
+keys was joined to between 0.42 and 6 million rows, in five ways. All 35 answers agreed with
+PostgreSQL's. Profiles showed both merging and spilling, though merging was only a small part.
