@@ -113,7 +113,7 @@ had already given the right answer.
 | --- | --- | --- |
 | 4 0 | compiled | It took 3 to 5 s, and agreed. Four at once took 8 to 40 s each, so it probably queued behind other rounds. |
 | 14000 3 | without the optional rules | It took 63 s at a load of 680, and at most 12 s of the gateway's processor time. |
-| 13003 5 and 10 | without the optional rules | Both are `max` in a subquery that is correlated by `<`. Round 5 agreed without `--kill`. **The cause is not known.** Kills may have restarted a slow statement again and again. |
+| 13003 5 and 10 | without the optional rules | Both are `max` in a subquery that is correlated by `<`. Round 5 agreed, with and without `--kill`. **The cause is not known.** Kills may have restarted a slow statement again and again. |
 
 **Seed 3 does not hang.** With `--little-memory`, its round 0 had seemed to stall at statement 119.
 But those runs had been cut off from outside after 60 to 80 s, and the round takes about three and a
