@@ -159,3 +159,58 @@ second in one run of 15 s, with a tenth of the cores idle and a flat profile. Bu
 59; 327 ms, and 1,015 requests timed out in 27 s, with a patience of 10 s. Reports had a median of
 281 ms, while about 560 of the 750 clients were queued with one. So the cheap ones pass, and the
 rest wait to the end. Plain order of arrival among short reports was not tried.
+
+## Cold dashboards on the late day
+
+**Problem.** On the late day 420 to 540 requests timed out, nearly all of them dashboards of today.
+A quarter of it shows the same from a restart: four workers of 5 GiB, the gateway and the bench on
+eight cores, with the data in a tmpfs.
+
+```
+understudy bench day --dir DIR --profile late --sale-lines 25000000 --stores 250 --fed-for 2h \
+    --changes-per-second 12500 --seed 911 --patience 10s --duration 15s --reuse
+```
+
+Three runs of `c83256be`, which kept their rollups, had 84, 34 and 2 timeouts. `understudy.queries`
+and `understudy.query_history` showed two causes.
+
+1. **Warming up is real work.** "Product today" comes 39 times a second. Its first dozen runs search
+   all of today, for 0.2 to 0.5 s of processor time each, and later ones build indexes and covering
+   copies, for up to 2.5 s. That is about 20 s in all, and long work gets under three of the eight
+   cores. So only about 20 runs finish in the first six seconds, and some 170 wait. Clearing new
+   pages took 7.8 s of the long pools' 27, while the workers grew by 3.7 GB. We had guessed that
+   many cold runs repeat each other's work, but only three to six ran at once.
+2. **The first to come were served last.** From second 7 the median run cost 15 ms, and 60 to 100
+   finished each second. But the mean stayed near 50 ms, so the shape was not brief, and no waiting
+   query was judged again. Those kept prices of 0.4 to 3.6 s while new ones passed them.
+
+[A trial](trials/repricing-cold-shapes.patch) made two changes for the second cause. It *reprices* a
+waiting query, and counts its rows again, whenever its shape has become three times cheaper. It also
+*forgets* a large mean after eight runs in a row that each cost under a quarter of it, unless
+`TRIAL_KEEP_MEAN` is set.
+
+These runs took turns, and each began with its rollups deleted. A quarter of the standard day ran
+beside each on eight other cores. The rest of the machine was testing, at a load of over 600. No
+answer was wrong, and nothing failed on the standard day.
+
+| program | late: timeouts | late: dashboard p99, s | standard: dashboard p50; p99, ms |
+| --- | --- | --- | --- |
+| `c83256be` | 180, 205, 175 | 9.1, 9.9, 8.6 | 2.4; 56, 2.1; 11, 2.3; 12 |
+| repricing | 138, 195 | 8.8, over 10 | 2.5; 24, 2.3; 14 |
+| and forgetting | 311, 163, 174 | over 10, 9.7, 9.6 | 2.5; 81, 2.5; 154, 2.6; 17 |
+
+**Neither showed a gain, so neither was kept.** The standard day's tail was also worse with both,
+which may be noise. With no rollups, "chain today" and reports timed out too, and the backlog lasted
+for 17 s or more in every run. So the first cause seems to decide: no order helps while warming up
+takes longer than clients wait.
+
+None of these was tried:
+
+- Giving the shape with the longest backlog the cores first. Its index now shares the heavy pool
+  with ad hoc joins, and yields to other cold reports in the steady one.
+- Counting waiting queries as demand for an index, which would save most of the first dozen
+  searches.
+- Putting covering copies off while there is a backlog.
+
+A day that has really been fed for eight hours would have earned its indexes as it went. This is the
+cost of a start, or of a new dashboard.
