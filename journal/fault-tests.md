@@ -460,3 +460,18 @@ and was read too.
 | `rare_paths.txt` | Yes: the one path that was removed no longer exists | Stricter, with ten new paths. |
 | The model admits a request from an evicted copy, and replaces a witness on an old disk before it checks availability | Yes | Stricter, since an evicted copy must now be able to carry on. |
 | The simulator draws more gateways, workloads and faults | No | Stricter, but every seed is a new run, so `the_seeds_that_once_failed_pass` no longer replays those failures. |
+
+## Five failures at a load of 600
+
+The suite of `0c143543` ran beside the fuzzer and the recorded check, at a load average of 140 to
+700 on 32 cores. It was stopped after 1,590 tests, of which five had failed. None showed a wrong
+answer.
+
+| test | what it said | cause | change |
+| --- | --- | --- | --- |
+| two of the bench's own | no free port | The other programs held all 22 blocks of ports, we infer. | none |
+| `a_deleted_key_goes_from_the_rollups_that_look_it_up_and_others_stay` | a worker lacked a rollup | The test asked once, and took it that both workers would be asked. A slow worker's task goes to its peer, we infer. | It asks until both have them. Its searches of the files are as they were. |
+| `the_record_of_clients_under_faults_keeps_every_promise` | no batch reached its rollback | The fault waits for a batch that rolls back, and none did within its patience. The other six faults ran, and kept every promise. | none |
+| `the_night_outlives_a_worker_in_each_cluster_and_two_crashes_of_everything` | `understudy.cleanup` gave only nulls | That table shows null for a worker that does not answer in time, and none had. | none |
+
+So those last two depend on the machine's speed. We did not reproduce either.

@@ -394,3 +394,40 @@ good one.
 
 **The questions** are the sixth run's first two, which its machines left open, now for the finished
 program. If the day is held, what do a lost machine and the nightly batch cost it?
+
+This was `0c143543`, with the seed 83. **The machines were nearly as noisy as the sixth run's.**
+About 30 of the workers' machines lost over a core, and ten lost 2 or more. Each member of the
+council lost 0.7 to 0.9. `up` took 14 s, the `COPY` 6 s and the rest of the load 116 s, with no
+failure.
+
+The first day's figures were so like the sixth run's that we suspected the program. So the same
+machines then ran `8c5037bc` and the new program in turn, each just after a restart of every node.
+Each day had every query and the whole feed. No answer was wrong, and the tables matched.
+
+| day | feed | tills | dashboard | the empty request | report | basket | failed; unsent |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 60 s | whole | 4 | 58; 451 | 59; 364 | 278; 1,150 | 96; 55,225 | 31; 6,570 |
+| 30 s, `8c5037bc` | in turn | 64 | 132; 1,014 | 73; 401 | 716; 5,080 | 169; 1,250 | 44; 0 |
+| 30 s | in turn | 64 | 59; 541 | 59; 253 | 352; 1,461 | 100; 495 | 16; 0 |
+| 60 s, each store on four workers, seed 84 | whole | 4 | 22; 362 | 48; 309 | 144; 725 | 62; 38,139 | 0; 3,262 |
+
+**No day was held.** Every failure was a heavy query with no reply in 30 s. In the third day all 16
+were due in the 20 s of warm-up, and its measured 30 s had none, although one took 27 s. In the
+first and the last the busiest stores fell behind.
+
+**The new program was about twice as quick as the old** on these machines. That is one pair, with
+the old one first and in a somewhat noisier minute. It does not show which change gained what.
+
+A lost machine and the batch were not tried again.
+
+## What seven runs leave open
+
+1. **The whole day was held only in the fifth run,** whose machines were calm, and with 64 tills.
+   The finished program has not had such machines.
+2. **Four tills were never enough.** A basket that is sent whole took 23 ms on 32 fairly calm
+   machines, so it may be enough on 200. On noisy ones even a read by key takes 16 ms.
+3. **The dashboards' p99 was never 100 ms** in the standard layout. In the last three runs it was
+   mostly within twice that of the empty request, which was itself 109 to 364 ms.
+4. **Heavy queries wait for starved machines.** A stage of a shuffle is not hedged, and a slice
+   whose two machines are both starved has nowhere to go. The join with stock costs about 350 ns for
+   each sale line, where a plain loop takes 10 to 30.

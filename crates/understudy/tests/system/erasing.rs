@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Instant;
 
 use tokio_postgres::Client;
 
@@ -11,7 +12,7 @@ use crate::as_of::as_of_now;
 use crate::fleet::Fleet;
 use crate::resizing::{SALES, resize, shares};
 use crate::roles::url_for;
-use crate::support::{System, connect, eventually, refusal, rows, succeed};
+use crate::support::{System, TIMEOUT, connect, eventually, refusal, rows, succeed};
 
 /// It is the greatest name, so a segment's summary has it whole, however its rows are encoded.
 const SECRET: &str = "~Zq7#x9Kp2!w";
@@ -184,7 +185,15 @@ async fn a_deleted_key_goes_from_the_rollups_that_look_it_up_and_others_stay() {
         all.retain(|it| it.extension().is_some_and(|it| it == "definition"));
         all
     };
-    eventually("both workers have both rollups", || of_rollups().len() == 4);
+    // A worker that is slow may be left out of a query, and then makes no rollup for it.
+    let ask_until_both_workers_have_both = async || {
+        let began = Instant::now();
+        while of_rollups().len() != 4 {
+            assert!(began.elapsed() < TIMEOUT, "a worker lacks a rollup");
+            rows(&client, "TABLE kinds; TABLE regions").await;
+        }
+    };
+    ask_until_both_workers_have_both().await;
     assert_eq!(having(&key, of_rollups()).len(), 2);
 
     rows(&client, &format!("DELETE FROM customer WHERE id = {FIRST}")).await;
@@ -193,7 +202,7 @@ async fn a_deleted_key_goes_from_the_rollups_that_look_it_up_and_others_stay() {
     assert_eq!(of_rollups().len(), 2);
     // The classes that the workers had in memory must not come back either.
     assert_eq!(rows(&client, "TABLE kinds ORDER BY 1").await, ["0 66400", "1 66800", "2 66800"]);
-    eventually("the rollup is made again", || of_rollups().len() == 4);
+    ask_until_both_workers_have_both().await;
     assert_eq!(having(&key, files(&system)), [] as [PathBuf; 0]);
 }
 
