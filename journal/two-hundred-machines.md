@@ -361,7 +361,7 @@ a snapshot, and a saturated machine sheds reads.
 3. Are the answers right through a partition and a real loss of power, under that load?
 
 This was `c83256be`, with the seed 82. **These were the noisiest machines so far.** About 40 of the
-workers' machines lost over a core to other tenants, and eight lost 2 or more. Half of the gateways
+workers' machines lost over a core to other tenants, and nine lost 2 or more. Half of the gateways
 lost 0.7 or more, and the bench's machine 1.5. Half of the machines answered the empty request in 15
 ms, and the last in 59. `up` took under 12 s, the `COPY` 6 s and the rest of the load 51 s.
 
@@ -396,7 +396,7 @@ good one.
 program. If the day is held, what do a lost machine and the nightly batch cost it?
 
 This was `0c143543`, with the seed 83. **The machines were nearly as noisy as the sixth run's.**
-About 30 of the workers' machines lost over a core, and ten lost 2 or more. Each member of the
+About 30 of the workers' machines lost over a core, and nine lost 2 or more. Each member of the
 council lost 0.7 to 0.9. `up` took 14 s, the `COPY` 6 s and the rest of the load 116 s, with no
 failure.
 
@@ -411,9 +411,9 @@ Each day had every query and the whole feed. No answer was wrong, and the tables
 | 30 s | in turn | 64 | 59; 541 | 59; 253 | 352; 1,461 | 100; 495 | 16; 0 |
 | 60 s, each store on four workers, seed 84 | whole | 4 | 22; 362 | 48; 309 | 144; 725 | 62; 38,139 | 0; 3,262 |
 
-**No day was held.** Every failure was a heavy query with no reply in 30 s. In the third day all 16
-were due in the 20 s of warm-up, and its measured 30 s had none, although one took 27 s. In the
-first and the last the busiest stores fell behind.
+**No day was held.** Every failure was a wait of over 30 s, and those that were listed were heavy
+queries. In the third day all 16 were due in the 20 s of warm-up. Its measured 30 s had none,
+although one query took 27 s. In the first and the last the busiest stores fell behind.
 
 **The new program was about twice as quick as the old** on these machines. That is one pair, with
 the old one first and in a somewhat noisier minute. It does not show which change gained what.
