@@ -94,6 +94,10 @@ machine of 32 cores, one each. The changes were not measured apart, and the code
 | `f17cbbe9` | 595 s | 5,924 s |
 | with these changes | 442 s | 5,735 s |
 
+A later run, of `c83256be` on another such machine, took **573 s** by the clock and 6,663 s of the
+processors. The code had grown again, and the machines may differ, since `f17cbbe9` was not timed
+there. So the gain of a quarter may not have lasted.
+
 **The aim of 360 s was missed.** About 300 s pass before DataFusion's umbrella crate is ready, and
 `rewrite`, the planner and the operators all wait for it. Owning the physical plan would end that.
 

@@ -23,9 +23,10 @@ rows and requests as before, so earlier figures stay comparable.
 
 ## The runs
 
-Each series had an idle virtual machine of its own, with 32 cores (AMD EPYC) and 128 GB. Old is
-`c70c74a5`. The programs ran alternately, all driven by the new bench with `--program`. Waits are in
-ms, one figure for each run.
+Each series had an idle virtual machine of its own, with 32 cores (AMD EPYC) and 128 GB. The
+programs ran alternately. In the first four series old is `c70c74a5`, and the new bench drove both,
+with `--program`. In the later ones each ran its own bench. Waits are in ms, one figure for each
+run.
 
 ### First series: new is `7b8eec1c`
 
@@ -61,11 +62,11 @@ not timed by itself, and it is not enough to hold this day.
 
 ### Second series: new is `e3a0844b`
 
-The commands are those of [the current figures](../docs/benchmarks.md#current-figures), with
-`--patience 20s`, no DuckDB, and seeds 71, 72 and 73. No answer was wrong and no request failed. For
-lack of time the old program ran only with the first two seeds, and its prepared day only with the
-first. The host was busy during the first round: the cores waited 350 s for it under the old program
-and 73 s under the new, against at most 5 s later. So only the second round is a fair pair.
+The days lasted 20 s, with `--patience 20s`, and the night had a tenth of the history. The seeds
+were 71, 72 and 73. No answer was wrong and no request failed. For lack of time the old program ran
+only with the first two seeds, and its prepared day only with the first. The host was busy during
+the first round: the cores waited 350 s for it under the old program and 73 s under the new, against
+at most 5 s later. So only the second round is a fair pair.
 
 | | old | new |
 | --- | --- | --- |
@@ -152,10 +153,10 @@ The late and deep days now hold the feed, but most of their reports and ad hoc q
 **TPC-H** at scale 5 had a geometric mean of 47.0, and DuckDB 2.0.0 had 51.5. Its worst ratio was
 that of the first query, 120 against 36.
 
-**Analysts' queries** ran on eight cores, with [one timed run
-each](../docs/benchmarks.md#analysts-queries), while the scans below were loading on eight others.
-The geometric mean of the 84 ratios was 2.44 for waits and 2.25 for processor time, and every answer
-agreed. This build lacks [ordered aggregates in columns](ordered-aggregates.md). The worst were:
+**Analysts' queries** ran on eight cores, with one timed run each, while the scans below were
+loading on eight others. The geometric mean of the 84 ratios was 2.44 for waits and 2.25 for
+processor time, and every answer agreed. This build lacks [ordered aggregates in
+columns](ordered-aggregates.md). The worst were:
 
 | query | Understudy | DuckDB | ClickHouse | ratio |
 | --- | --- | --- | --- | --- |
@@ -228,6 +229,116 @@ compared, unlike in the third series. Probably reading them back outlasted the p
 It answers more queries than the third series' 183 a second, but the feed waits longer: the p99 was
 126 for baskets and 139 for uploads. These runs cover only the first 15 s after loading, so they do
 not say whether the day is held once its indexes and caches exist. The other days were not run.
+
+### Fifth series: `ba73b2f1` and `d4653c99`
+
+The seeds were 811, 812 and 813. The host was busy during the first pair, and a little during the
+second's old run. [An earlier pair](standard-day-regained.md) of this period has its own page.
+
+| | old | new |
+| --- | --- | --- |
+| standard day: dashboard p99 | 141, 45, 16 | 119, 16, 13 |
+| standard day: failed | 0, 0, 0 | 0, 0, 0 |
+| wide day: failed | 2,047, 26, 5 | 806, 0, 42 |
+| wide day: dashboard p99, in s | 29, 2.3, 1.1 | 14.6, 0.76, 1.3 |
+| wide day: basket p99, in s | 68, 40, 21 | 68, 31, 28 |
+
+**The wide day was not held** by either, in any run.
+
+### Sixth series: the late and deep days, on `f17cbbe9` and `8c5037bc`
+
+These had `--duration 60s --patience 10s`, and the seeds 901, 902 and 903. Each began 5 s after its
+load, which took 69 to 92 s. The host was quiet: the cores waited under 4 s for it in each 350 s. No
+answer was wrong. A wait of 10 s is a timeout.
+
+| late | old | new |
+| --- | --- | --- |
+| queries a second | 286, 288, 290 | 296, 296, 297 |
+| changes a second | 49,992, 50,071, 49,985 | 50,017, 50,065, 49,992 |
+| failed, of about 18,000 queries | 1,245, 1,024, 851 | 541, 429, 424 |
+| dashboard p50 | 17, 15, 20 | 7.6, 7.5, 7.4 |
+| dashboard p99 | 10 s, 10 s, 7.7 s | 10 s, 10 s, 10 s |
+| its p99 for one product today | 10 s, 10 s, 10 s | 10 s, 10 s, 10 s |
+| for the chain today | 10 s, 10 s, 10 s | 399, 10 s, 10 s |
+| for a store's day | 10 s, 10 s, 1,765 | 684, 444, 390 |
+| for a receipt | 79, 101, 104 | 82, 70, 86 |
+| report p50 | 3,977, 2,372, 4,369 | 23, 25, 23 |
+| report p99 | 10 s, 10 s, 10 s | 2,894, 10 s, 10 s |
+| ad hoc p50 | 9,523, 9,877, 9,961 | 170, 364, 215 |
+| basket p50 | 20, 19, 21 | 13, 13, 13 |
+| basket p99 | 654, 603, 1,051 | 1,099, 1,497, 717 |
+| upload p99 | 164, 143, 190 | 127, 111, 98 |
+
+**The late day is not held.** Most reports are now quick, and half as many requests time out. But
+over one dashboard in a hundred still does, and the baskets' p99 was worse in two pairs of three.
+Every request was sent, and the tables matched. The runs do not say when in the minute the timeouts
+came.
+
+| deep | old | new |
+| --- | --- | --- |
+| queries a second | 276, 277, 279 | 290, 286, 291 |
+| changes a second | 47,693, 48,092, 47,157 | 48,120, 48,155, 48,533 |
+| failed | 1,181, 1,142, 1,132 | 642, 747, 558 |
+| never sent | 1,805, 2,161, 3,015 | 1,963, 1,757, 320 |
+| dashboard p50 | 27, 23, 31 | 19, 18, 17 |
+| dashboard p99 | 3,383, 2,048, 3,479 | 273, 435, 225 |
+| the same, in the worst 10 s | 7,457, 3,542, 4,874 | 408, 776, 278 |
+| report p50 | 10 s, 10 s, 10 s | 2,454, 7,707, 2,070 |
+| ad hoc p50 | 10 s, 10 s, 10 s | 10 s, 10 s, 10 s |
+| basket p50 | 74, 71, 122 | 60, 57, 50 |
+| basket p99, in s | 29, 31, 36 | 27, 27, 24 |
+| upload p99 | 571, 595, 608 | 326, 348, 286 |
+
+**The deep day is not held.** No dashboard times out any more, but most ad hoc queries and many
+reports do. The baskets fall behind on both programs, which the runs of 10 s had hidden. Every
+failure was a timeout, but for one in the new program's second run, whose tables were not compared.
+Its text was not kept. Probably reading them back outlasted the patience.
+
+### Seventh series: the peers, beside `c83256be`
+
+The seeds were 904, 905 and 906, and the commands are in [the
+benchmarks](../docs/benchmarks.md#the-peers). The cores waited 5 to 23 s for the host in each run of
+three to five minutes. No answer of the days or of TPC-H was wrong, and no request of the days
+failed.
+
+| the day, with a fifth of the history | PostgreSQL 15, at read committed | Understudy |
+| --- | --- | --- |
+| changes a second | 38,982, 40,757, 44,500 | 49,932, 50,004, 50,237 |
+| dashboard p50 | 61, 37, 23 | 3.2, 3.2, 3.2 |
+| dashboard p99 | 3,583, 4,720, 3,116 | 8.9, 9.3, 8.9 |
+| report p99 | 5,081, 5,737, 5,634 | 26, 27, 26 |
+| ad hoc p99 | 27,825, 25,848, 24,723 | 183, 179, 182 |
+| basket p99 | 31,392, 26,859, 21,951 | 17, 18, 19 |
+| upload p99 | 5,160, 5,783, 2,939 | 26, 28, 30 |
+
+| `pgbench`, transactions a second | PostgreSQL 15, serializable | Understudy |
+| --- | --- | --- |
+| `simple-update` | 19,684, 17,834, 20,826 | 7,339, 7,449, 7,160 |
+| `tpcb-like` | 250, 237, 292 | 4,688, 4,824, 4,587 |
+
+**PostgreSQL's `tpcb-like` is no fair figure.** It retried 97% of its transactions, and gave up 8 to
+9%. This server had only large buffers and its standby, without the bench's settings for predicate
+locks. One that was [measured earlier](benchmarks-before-c70c74a5.md#pgbench) made 5,487. The cause
+was not sought.
+
+| TPC-H at scale 10 | DuckDB 2.0.0 | Understudy |
+| --- | --- | --- |
+| geometric mean | 77, 81, 70 | 67, 63, 62 |
+| query 1 | 59, 67, 56 | 140, 97, 104 |
+| query 18 | 202, 188, 182 | 319, 303, 340 |
+| query 10 | 208, 196, 186 | 79, 89, 81 |
+
+The three scripts ran at the same time, each on eight cores of its own. These are Understudy's waits
+over the faster of DuckDB 2.0.0 and chdb 4.6.0:
+
+| | geometric mean | of processor time | the worst |
+| --- | --- | --- | --- |
+| 84 analysts' queries | 1.43, 1.47, 1.46 | 1.20, 1.23, 1.21 | a ratio for each row: 9.7, 12.7, 11.1; rounding: 8.0, 8.6, 7.6 |
+| 98 of TPC-DS | 1.21, 1.23, 1.26 | 1.12, 1.11, 1.14 | query 39: 10.6, 7.4, 7.0; query 4: 4.1, 4.6, 3.6 |
+| six full scans of 40 million lines | 1.28, 1.30, 1.33 | | `LIKE`: 3.3, 4.2, 4.5 |
+
+The other six scans had ratios from 0.13, for the top ten, to 2.0, for a store's year. Query 78 of
+TPC-DS again differed from DuckDB, in a row where we give 0.58. No cold scan was timed.
 
 ## The distance from the goals
 
