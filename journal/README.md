@@ -47,6 +47,7 @@ the chosen option was built, so that no measurement decided it.
 | [Can a basket that is sent statement by statement take fewer rounds?](receipts.md) | Yes: the gateway also asks each standby, where rounds are long | 10.1 rounds before, 9.1 after | Yes |
 | [Can settlements cost nothing among thousands of workers?](leisure.md) | Nearly: each message and sync waits up to 100 ms for one that is needed anyway | A fifth fewer syncs, and two fifths of the messages may ride | Yes |
 | [Why was the council's leader full on 200 machines?](busy-leader.md) | One thread by mistake, and workers' questions about late peers | 19,500 such calls a second before, 500 after | Yes |
+| [What stops every statement for 0.4 s on 200 machines?](pauses-of-the-leader.md) | The council's snapshot, which encoded its log under the lock that timestamps take | Among 384 workers, waits of 149 ms before and 10 after | Yes |
 | [What does a changed row cost on 128 workers?](cost-of-a-row.md) | Cold caches more than hand-offs: a home core for each process, and longer batches of settlements | Commit threads: 2.74 cores before, 1.90 after | Yes |
 
 ## Replication and failures
@@ -102,6 +103,7 @@ the chosen option was built, so that no measurement decided it.
 | [Can one exchange serve every size?](one-exchange.md) | The library's stages, with relays, and spooled after two failures | At most 1,024 streams between the sides of a small shuffle, instead of 144,000 | Relays and spooling do; the next row replaces the library |
 | [Can a shuffle cost the same among many workers?](exchanges-between-machines.md) | Our own stages, whose relays pass parcels between machines undecoded | 10 million rows among 128 workers: 3.3 s of processor, against 11.9 | Yes |
 | [Where does the wide day's processor time go?](wide-day.md) | Lookups on stored blocks, and fewer probes | Three reports that join products took two fifths of the queries' time | Only the lookups' gain is measured |
+| [Why did the wide day collapse?](suspect-processes.md) | Suspects share a task, and shared processes may be 150 ms late | After a stall at half its rates, a dashboard p99 of 0.2 to 0.5 s, against 2.8 to 6.0 | Yes |
 | [What does a gateway do with thousands of connections to open?](thousands-of-connections.md) | It opens them all at once, unpaced | 12 s for 3,200 nodes on one core, with pacing or without | Yes |
 | [How do joins avoid moving rows that they will drop?](runtime-filters.md) | Runtime filters, with other rewrites | TPC-H's geometric mean: 1.37 processor seconds before, 0.89 after | Yes |
 | [How do joins on `OR` or ranges, skewed joins and distinct counts scale?](joins-and-distinct-counts.md) | Indexes from the condition; spread keys; a grouping for each count | Quadratic or `53200` before | Yes |
@@ -121,6 +123,7 @@ the chosen option was built, so that no measurement decided it.
 | [How is the slowest machine kept from setting the pace?](slowest-machine.md) | Machines tell their speed; hedge only to peers that have time | With a slowed machine and four times the heavy queries, dashboard p99 fell from 171 ms to 45 | Yes |
 | [How are large joins and distinct counts computed?](own-hash-join.md) | Packed keys behind a Bloom filter, and bitmaps that are shuffled as words | The join with stock: 123 ns a row before, 81 after | Yes; both miss their goals |
 | [How does a large join stay in the cache, and send less?](joins-by-slice.md) | An index for each slice, packed integers, and fewer lanes | The join with stock took a tenth less time on one machine | Yes; not measured between machines |
+| [How does a join use the order in which a table is stored?](merging-with-blocks.md) | A sorted index for each slice, merged with blocks whose order is checked | The join with stock took a fifth less time on one machine | Yes; not measured between machines |
 | [What happens when an estimate is wrong?](wrong-estimates.md) | Count what proves large, and plan again past a limit | 32 rows reach the gateway, where 80 million did | Yes |
 | [How are the latest earlier row, and a recursion by key, found?](nearest-matches.md) | An index that is read from one end, and one that is kept between rounds | 90 s before, 0.07 after; 86 s before, 0.29 after | Yes |
 | [Can a function of a time skip segments?](ranges-of-times.md) | It also becomes a range of its column | A month reads 0.4 million rows, and not 10 million | Yes |

@@ -207,9 +207,10 @@ council's leader has less to do, and the heavy queries move less. Is the whole d
 tills if need be? If so, what do a silent machine and the nightly batch cost?
 
 The first attempt to get machines failed. The second had `c8abf4cf`, 36 gateways and the seed 75.
-`up` took 5 s, the `COPY` 5 s and the rest of the load 68 s. In that, 38 copies on nine machines
-were evicted although they were alive. The feed was whole in each of the days below, with 1,024
-connections for each shape. No answer was wrong, and nothing went unsent.
+`up` took 5 s, the `COPY` 5 s and the rest of the load 68 s. In that, 22 copies of one machine were
+evicted although they were alive, and 16 others [as `up` ended](slowest-machine.md#bulk-writes). The
+feed was whole in each of the days below, with 1,024 connections for each shape. No answer was
+wrong, and nothing went unsent.
 
 | day | heavy queries | tills | dashboard | the empty request | report | basket | failed |
 | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -282,7 +283,7 @@ back](slowest-machine.md).
 This was `d4653c99` with one small fix of admission, and the seeds 76 and 77. These machines were
 calmer: in the first day only one had over 1.2 cores stolen, where the fourth run had eight. So the
 gain over that run is mostly theirs, since the programs differ little. `up` took 6 s, the `COPY` 4 s
-and the rest of the load 38 s, in which six live copies were evicted.
+and the rest of the load 38 s, with no eviction. Six live copies were evicted as `up` ended.
 
 Each day had every query and the whole feed. No request failed, no answer was wrong, and the tables
 matched.
@@ -348,3 +349,48 @@ The days lasted 8 to 20 s, in this order. None had a failure or a wrong answer.
 machines, and a p99 of 0.8 to 20. On the two workers' machines that we sampled, the commit threads
 waited for a core two thirds as long as they ran. So a basket that is sent in turn cannot stay under
 33 ms here, even on idle machines. One that is sent whole may.
+
+## The sixth run at full size
+
+**The questions.** The join with stock now merges, the council no longer pauses every statement for
+a snapshot, and a saturated machine sheds reads.
+
+1. Is the standard layout's whole day held with the standard four tills, if each transaction is sent
+   whole? Is it if each is sent in turn?
+2. Is the dashboards' p99 under 100 ms?
+3. Are the answers right through a partition and a real loss of power, under that load?
+
+This was `c83256be`, with the seed 82. **These were the noisiest machines so far.** About 40 of the
+workers' machines lost over a core to other tenants, and eight lost 2 or more. Half of the gateways
+lost 0.7 or more, and the bench's machine 1.5. Half of the machines answered the empty request in 15
+ms, and the last in 59. `up` took under 12 s, the `COPY` 6 s and the rest of the load 51 s.
+
+Each day had every query and the whole feed. No answer was wrong. **None was held.**
+
+| day | feed | tills | dashboard | the empty request | report | basket | failed; unsent |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 60 s | whole | 4 | 55; 406 | 59; 313 | 297; 894 | 89; 52,321 | 25; 6,197 |
+| 30 s | in turn | 4 | 58; 436 | 65; 297 | 344; 1,181 | 139; 34,051 | 12; 3,849 |
+| 60 s, with a machine lost | in turn | 64 | 72; 531 | 58; 273 | 323; 2,449 | 117; 514 | 41; 0 |
+
+Every failure was a wait of over 30 s, and all those that were listed were the join with stock.
+
+**The lost machine** was cut off for 13 s. Meanwhile it lost its power, and with that whatever it
+had not synced. The dashboards' p99 in the worst 10 s was 717 ms, and commits waited up to 3.2 s. No
+request got an error, the tables matched, and every node was serving at the end.
+
+**The merge did not make the join with stock cheaper here.** Alone it took 0.8 s, and 95 processor
+seconds for 62 days, as before. Under load 34 days took 69 and 60 took 113, so most of the cost
+follows the sale lines that are moved and indexed. We had blamed the 4 billion rows of stock. The
+profile of two machines is flat: searching is 16% of their busy time, building 9%, packing the rows
+to send 7%, and the tunnel about 26%.
+
+**Those that timed out had done nearly all their work,** by their processor times, except for two
+that we saw just after the fault. So they waited for a few machines. About 65 machines shed reads at
+some time, but a slice has only two copies, and with a fifth of the machines starved some have no
+good one.
+
+## The seventh run at full size
+
+**The questions** are the sixth run's first two, which its machines left open, now for the finished
+program. If the day is held, what do a lost machine and the nightly batch cost it?

@@ -241,6 +241,7 @@ issues](../../docs/known-issues.md).
 | what happened |
 | --- |
 | [`SELECT .. INTO` computed later rows, and a variable hid a table](into-computes-later-rows.md) |
+| [A record's name was taken for a table's](record-is-taken-for-a-table.md) |
 | [`AS OF` a time between two leaders can lack earlier commits](ended-tenure-dates-an-entry.md) (open) |
 | [The average of many short intervals was refused](average-of-intervals-overflows.md) |
 | [A repeated grouping failed although no row needed it](a-repeated-grouping-fails-for-no-row.md) |
@@ -362,6 +363,7 @@ issues](../../docs/known-issues.md).
 
 | what happened |
 | --- |
+| [`VACUUM FULL` left keys in rollups, defaults in checkpoints and rows in seeds](erasure-leaves-three-traces.md) |
 | [A user who had only a view could lock its whole table](view-lets-locks-escalate.md) |
 | [One user's idle cursors filled a node, and others got `53200`](idle-scans-fill-a-node.md) |
 | [Compaction gathered wide rows into ever larger segments](compaction-gathers-wide-rows.md) |
@@ -443,6 +445,7 @@ issues](../../docs/known-issues.md).
 
 | what happened |
 | --- |
+| [A worker that was too busy to read lost its connections](busy-reader-loses-its-connections.md) |
 | [A slow object store failed a load, and a refusal named no cause](stores-that-are-slow-or-refuse.md) |
 | [Ordinary files, searches of arrays and a declared cursor were refused](ordinary-files-and-arrays-are-refused.md) |
 | [PostgreSQL could not restore a dump of a table with a layout](dump-has-layouts-for-postgresql.md) |

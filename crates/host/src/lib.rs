@@ -34,6 +34,7 @@ use rand::{RngCore, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tokio::sync::{Semaphore, oneshot};
 use tokio::task::AbortHandle;
+use tokio::time::Instant;
 use understudy_placement::NodeId;
 
 pub use coarse_time::coarsely;
@@ -45,7 +46,7 @@ pub use links::{STALL, Unanswered};
 pub use liveness::{PingReply, WaitTimer};
 pub use network::{Handler, MachineId, Network, NetworkError, Pong, ProcessId, Service, SystemId};
 pub use retry::{MAX_CRASHES, Obstacle, Retry, Setback};
-pub use speeds::Speeds;
+pub use speeds::{SpeedReport, Speeds};
 pub use testing::{Bug, note_probe};
 pub use timing::*;
 
@@ -104,6 +105,8 @@ pub struct Host {
     beat: Arc<in_step::Beat>,
     speeds: speeds::SharedSpeeds,
     bulk_steps: Arc<Semaphore>,
+    /// When any node of the process last began one of a write.
+    bulk_step_at: Arc<Mutex<Option<Instant>>>,
     planted: Option<Bug>,
 }
 
@@ -117,7 +120,7 @@ impl Host {
     ) -> Host {
         let random = Arc::new(Mutex::new(ChaCha8Rng::seed_from_u64(seed)));
         let bulk_steps = Arc::new(Semaphore::new(Semaphore::MAX_PERMITS));
-        let (watches, latencies, self_check, beat, speeds) = Default::default();
+        let (watches, latencies, self_check, beat, speeds, bulk_step_at) = Default::default();
         Host {
             node,
             disk,
@@ -130,6 +133,7 @@ impl Host {
             beat,
             speeds,
             bulk_steps,
+            bulk_step_at,
             planted: None,
         }
     }
@@ -188,7 +192,17 @@ impl Host {
         if items <= FEW { work() } else { self.compute(work).await }
     }
 
-    /// Like [`compute`](Self::compute), for a step of a large write, which [makes
+    /// Like [`compute_in_bulk`](Self::compute_in_bulk), for a step of a large write, whose rows may
+    /// [fill the links](Self::allowance_for_backlog).
+    pub async fn write_in_bulk<T: Send + 'static>(
+        &self,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        *self.bulk_step_at.lock() = Some(Instant::now());
+        self.compute_in_bulk(work).await
+    }
+
+    /// Like [`compute`](Self::compute), for a step of a large job, which [makes
     /// way](Self::make_way).
     pub async fn compute_in_bulk<T: Send + 'static>(
         &self,

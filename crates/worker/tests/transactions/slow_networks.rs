@@ -1,11 +1,13 @@
 //! Delays between machines cost time while they last, and nothing afterwards.
 
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
-use understudy_host::{MachineId, Service};
+use understudy_host::{HUNG_AFTER, MachineId, Service};
 use understudy_placement::{CouncilId, WorkerId};
 
+use crate::bulk::load;
 use crate::system::*;
 
 const ACCOUNTS: i64 = 24;
@@ -38,6 +40,83 @@ fn late_heartbeats_evict_a_worker_only_if_it_answers_nothing_else_or_they_stay_l
                 sleep(Duration::from_millis(100)).await;
             }
             assert_eq!(failovers(&system) > before, is_evicted, "{late_ms} ms, {is_written_to}");
+        });
+    }
+}
+
+#[test]
+fn a_queue_that_grows_on_one_machines_link_evicts_it_only_if_no_bulk_write_explains_it() {
+    for (rest, is_evicted) in [(0, false), (15, true)] {
+        transcript_with(Options { is_spread: true, ..Options::default() }, async |system| {
+            load(&system, 600).await;
+            sleep(Duration::from_secs(rest)).await;
+            let (before, machine) = (failovers(&system), system.world.machine_of(WorkerId(3)));
+            for (one_way, seconds) in [(200, 2), (500, 5), (0, 2)] {
+                system.world.set_distance_ms(machine, one_way);
+                sleep(Duration::from_secs(seconds)).await;
+            }
+            assert_eq!(failovers(&system) > before, is_evicted, "after {rest} s");
+        });
+    }
+}
+
+#[test]
+fn a_bulk_write_excuses_no_silence_on_a_quick_link_and_no_long_one_on_a_slow_link() {
+    for (one_way, limit_ms) in [(0, 2_500), (300, 4_000)] {
+        transcript_with(Options { is_spread: true, ..Options::default() }, async |system| {
+            load(&system, 600).await;
+            system.world.set_distance_ms(system.world.machine_of(WorkerId(3)), one_way);
+            sleep(Duration::from_secs(2)).await;
+            let before = failovers(&system);
+            system.world.pause(WorkerId(3));
+            sleep(Duration::from_millis(limit_ms)).await;
+            assert!(failovers(&system) > before, "at {one_way} ms");
+            system.world.set_distance_ms(system.world.machine_of(WorkerId(3)), 0);
+            system.world.resume(WorkerId(3));
+        });
+    }
+}
+
+#[test]
+fn a_request_behind_a_long_backlog_is_given_up_only_if_its_messages_keep_being_lost() {
+    for (losses, expected) in [(3, "00000"), (u32::MAX, "58000")] {
+        let scenario = async |system: System| {
+            system.open(0..1).await;
+            let (mut reader, calls) = (system.begin(1).await, AtomicU32::new(0));
+            system.world.filter_calls(move |_, _, service, _| {
+                service != Service::Lookup || calls.fetch_add(1, Relaxed) >= losses
+            });
+            if losses < u32::MAX {
+                let backlog = HUNG_AFTER + Duration::from_secs(10);
+                (0..WORKERS).for_each(|it| {
+                    system.world.hold_calls(WorkerId(it), Service::Lookup, backlog);
+                });
+            }
+            let began = Instant::now();
+            assert_eq!(sqlstate(reader.balances(&[0]).await), expected);
+            assert!(began.elapsed() >= HUNG_AFTER);
+            system.world.heal();
+        };
+        once_with(Options::default(), |_| (), scenario);
+    }
+}
+
+#[test]
+fn one_late_heartbeat_in_a_bulk_write_excuses_no_silence() {
+    for rested_ms in [100, 300, 600] {
+        transcript_with(Options { is_spread: true, ..Options::default() }, async |system| {
+            load(&system, 600).await;
+            sleep(Duration::from_secs(2)).await;
+            let before = failovers(&system);
+            system.world.pause(WorkerId(3));
+            sleep(Duration::from_millis(700)).await;
+            system.world.resume(WorkerId(3));
+            sleep(Duration::from_millis(rested_ms)).await;
+            assert_eq!(failovers(&system), before);
+            system.world.pause(WorkerId(3));
+            sleep(Duration::from_millis(2_000)).await;
+            assert!(failovers(&system) > before, "after {rested_ms} ms");
+            system.world.resume(WorkerId(3));
         });
     }
 }

@@ -22,6 +22,7 @@ use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, stream};
 use understudy_budget::uncounted;
 use understudy_dispatch::{Batches, BroadcastHash, unshared};
 use understudy_host::miniature::Shortcut;
+use understudy_kernels::Arrival;
 use understudy_placement::SliceId;
 use understudy_values::checkpoint;
 
@@ -95,7 +96,8 @@ impl Left {
             uncounted(|| {
                 let rows = concat_batches(&schema, &batches)?;
                 let keys = columns_for(&keys, &rows)?;
-                let index = Arc::new(RowIndex::new(rows, keys, pairing.nulls, &mut |_| Ok(()))?);
+                let (nulls, arrival) = (pairing.nulls, Arrival::Unordered);
+                let index = Arc::new(RowIndex::new(rows, keys, nulls, arrival, &mut |_| Ok(()))?);
                 environment.hash_tables().insert(name, HashTable::OfRows(index.clone()));
                 Ok(Left::kept(index))
             })
@@ -136,6 +138,7 @@ impl Left {
             }
         }
         drop(batches);
+        let arrival = divider.arrival();
         let (slices, mut pieces) = divider.finish();
         // The parts of a column are freed once every piece has made it whole.
         for (column, expression) in held.iter().enumerate() {
@@ -161,7 +164,8 @@ impl Left {
             let memory = memory.split(share as usize);
             rows_left -= count;
             async move {
-                let index = RowIndex::new(rows?, keys, nulls, &mut |it| memory.try_grow(it))?;
+                let index =
+                    RowIndex::new(rows?, keys, nulls, arrival, &mut |it| memory.try_grow(it))?;
                 memory.resize(index.bytes().min(memory.size()));
                 Ok(Built {
                     index: Arc::new(index),
