@@ -780,3 +780,29 @@ hand, and did not run. Three failed:
 - One expects `restore` to exit 0 for rows that break a key. It now exits 3, as the changelog says.
 - A read by key beside 1,500 tills and 30 analysts took 1.04 s, where 1 s is allowed. The load
   average was then between 110 and 540.
+
+### At `0c143543`
+
+An optimised build ran all 87 scenarios with seed 16001, at full pace, four and then six at a time
+on eight cores each. **Waits were judged, but the machine was not quiet:** the test suite and other
+programs ran beside them, at load averages of 50 to 750. Of 1,013,754 transactions, 925,251
+committed and 1,837 were left in doubt. No commit was lost, except as `salvage` allows, no answer
+was wrong, and nothing hung. The upgrades were from `8c5037bc`, and so crossed no change of format.
+
+**Two scenarios broke a promise.** Each was run once more with the same seed, on 16 quiet cores that
+the two shared.
+
+| scenario | at a load average of about 700 | on quiet cores |
+| --- | --- | --- |
+| `past-budget` | P30, and so P44 and P58: three reads `AS OF` got a needless `72000` | nothing broken |
+| `redo` | P50: four writes took 1.1 to 1.4 s when two workers were killed | nothing broken; 0.1 s at most |
+
+The first is [a real bug](bugs/long-fill-shortens-history.md), which is open. It needs a fill that
+lasts about as long as the history, and only the overload made one so slow. The second was not
+traced, and the load is the likely cause.
+
+`plant.py` planted 62 errors in these records, and all were caught.
+
+Of the cases of known bugs, only the three that had failed at `8c5037bc` were run. The restart
+beside a dead member and the status of `restore` fail as before. The read by key passed on quiet
+cores, in 0.2 s.

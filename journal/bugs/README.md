@@ -647,6 +647,7 @@ issues](../../docs/known-issues.md).
 | [A cancelled report taught admission that its shape was short](cancelled-report-is-taken-for-short.md) |
 | [A worker that was cut off told a client that the council was down](worker-passes-on-its-own-outage.md) |
 | [A fill gets `40001` when a paused member wakes](late-request-fails-a-fill.md) |
+| [A long fill shortens the history of its target](long-fill-shortens-history.md) |
 | [A regular expression that varied by row was compiled for every row](patterns-compiled-for-each-row.md) |
 | [`nextval` hung for ever beside a read of its sequence](nextval-waits-for-its-own-thread.md) |
 | [A wrong estimate brought 4 billion rows to the gateway](../wrong-estimates.md) |
