@@ -431,3 +431,8 @@ A lost machine and the batch were not tried again.
 4. **Heavy queries wait for starved machines.** A stage of a shuffle is not hedged, and a slice
    whose two machines are both starved has nowhere to go. The join with stock costs about 350 ns for
    each sale line, where a plain loop takes 10 to 30.
+
+## The eighth run at full size
+
+**The question.** The finished program has had only noisy machines. On a third set, is the day held
+with four tills if each transaction is sent whole, or else with 64?
