@@ -144,7 +144,7 @@ the chosen option was built, so that no measurement decided it.
 | [What happens in an overload?](overload.md) | Short queries queue at the gateway too, by the workers' cores, and large ones behind them | The feed beside 1,500 analysts: 16% of it before, and in most runs all of it after | Yes. A query is now counted before it waits among the large ones |
 | [Who decides the threads, the memory and the turns?](resources.md) | One table of threads, with short queries at niceness 3 and long ones at 14; one plan for memory | Dashboard p99 at `box`: 107 to 157 ms before, 39 to 72 after | Yes |
 | [How do dashboards find a core beside long queries?](core-leases.md) | A machine's long threads share expiring leases in a page of memory | Dashboard p99 at `box`: 60 ms before, 16 to 20 after; ad hoc p99 two fifths longer | Yes |
-| [What does the late day cost?](late-day.md) | Covering copies for adaptive indexes; aggregates cached for stretches, and shared between ranges | One product among 90 million lines: 127 processor ms before, 15 after | Yes, on two workers; the whole day was not run |
+| [What does the late day cost?](late-day.md) | Covering copies for adaptive indexes; aggregates cached for stretches, and shared between ranges | One product among 90 million lines: 127 processor ms before, 15 after | Yes, on two workers; the whole day is [not held](five-days.md) |
 | [What does a query try after `53200`?](attempts-that-save-memory.md) | A round of attempts, of which the first trusts no estimate | Reasoned | Yes |
 | [Can a worker live in 64 MiB?](little-memory.md) | With admission for scans, and the C library's allocator | A batch's peak: 78 MiB before, 49 after | Yes; it holds for the batch, and not for `bench day` |
 | [What memory escaped the pool?](memory-of-queries.md) | Count or bound each case that was found | A worker at 20 GB before, 550 MB after | In part: the next row counts all memory |
@@ -231,7 +231,7 @@ These four entries were written after the fact.
 | [Can any input crash a node?](fuzzing.md) | libFuzzer on our own crates, around a whole system | Eight findings, by this and other means | Yes |
 | [Can the first build be quicker?](build-time.md) | Fewer features and codegen units, and no optimisation of crates that never run | 62 processor-minutes before, and 52 after | In part: our own crates have 16 units again. The aims of two thirds, and later of half, are missed |
 | [Can a newcomer follow the code?](reading-review.md) | An independent review of one query, one commit and two changes to fault tests | Five corrections to the architecture; one fault check is still looser than it was | Yes; it lists what remains |
-| [What does the standard day hide?](five-days.md) | Late, deep, wide and crowded days beside it | The wide day completes 221 of 300 queries a second | Yes |
+| [What does the standard day hide?](five-days.md) | Late, deep, wide and crowded days beside it | The late, deep and wide days are not held, though the standard one is | Yes |
 | [What did the benchmarks measure before `c70c74a5`?](benchmarks-before-c70c74a5.md) | A record, and not a decision | Dashboard p99 of 13 to 46 ms | Replaced by [the benchmarks](../docs/benchmarks.md) |
 | [What happened on fifty machines?](fifty-machines.md) | A record, and not a decision | The batch of 4 billion rows in 35 s on 3,200 workers | [In short](../docs/scale.md) |
 | [Where does the time go on 200 machines?](two-hundred-machines.md) | A record, and not a decision | 3,200 workers hold the whole day with more tills, on calm machines | [In short](../docs/scale.md) |

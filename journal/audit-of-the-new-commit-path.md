@@ -104,7 +104,7 @@ lossy machines on `37b9e0f` and on `fe1aba2`. One failed, on both.
 
 | | what | state |
 | --- | --- | --- |
-| 1 | **One full disk ended the whole system's history.** One machine's disk was filled for 12 s, while the other nine had room. No write failed, but from then on every read `AS OF` an earlier time got `72000`, 132 in all. | Open when this was written. It follows from [the rule for history](../docs/operations.md#history), but the third promise allows no such error. |
+| 1 | **One full disk ended the whole system's history.** One machine's disk was filled for 12 s, while the other nine had room. No write failed, but from then on every read `AS OF` an earlier time got `72000`, 132 in all. | Open when this was written. It follows from [the rule for history](../docs/history.md#what-is-kept), but the third promise allows no such error. |
 | 2 | **Seed 3262068** left a slice with no current copy up, with one worker down. A forced checkpoint had trimmed log entries that a slow peer had yet to sync. | Fixed in `5fc33fa`, by its author's account. No run of this audit had the fix. |
 
 ## What was not tried

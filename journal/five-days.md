@@ -340,17 +340,84 @@ over the faster of DuckDB 2.0.0 and chdb 4.6.0:
 The other six scans had ratios from 0.13, for the top ten, to 2.0, for a store's year. Query 78 of
 TPC-DS again differed from DuckDB, in a row where we give 0.58. No cold scan was timed.
 
+### Eighth series: `f17cbbe9` and `0c143543`
+
+The seeds were 911, 912 and 913, and the commands are those of [the current
+figures](../docs/benchmarks.md#current-figures). The cores waited 22 s for the host in the old
+program's first round of 376 s, and 5 to 10 s in each of the others. No answer was wrong, and the
+tables matched in all 36 runs. No request failed, except in the old program's wide days.
+
+| standard, 60 s | old | new |
+| --- | --- | --- |
+| dashboard p50 | 3.7, 3.5, 3.6 | 3.7, 3.5, 3.8 |
+| dashboard p99 | 19, 21, 19 | 15, 14, 15 |
+| the same, in the worst 10 s | 21, 35, 34 | 23, 20, 19 |
+| report p50; p99 | 21, 20, 19; 158, 135, 119 | 10, 10, 11; 56, 52, 67 |
+| ad hoc p50; p99 | 174, 159, 155; 1,272, 1,875, 851 | 55, 51, 70; 469, 343, 360 |
+| basket p50; p99 | 9.3, 8.8, 8.0; 31, 45, 34 | 8.2, 7.7, 8.6; 25, 25, 30 |
+| upload p99 | 44, 59, 51 | 37, 35, 43 |
+| **with text, 20 s:** dashboard p50; p99 | 4.4, 3.4, 3.8; 23, 15, 20 | 3.5, 3.9, 4.0; 12, 15, 14 |
+| report p99; basket p99 | 164, 112, 117; 34, 27, 36 | 43, 55, 68; 23, 27, 25 |
+| **with a death, 30 s:** dashboard p99 | 17, 17, 19 | 13, 14, 14 |
+| the same, in the worst 10 s | 19, 19, 24 | 15, 17, 18 |
+| the failure's worst dashboard | 29, 20, 28 | 17, 20, 24 |
+| the failure's worst basket | 55, 81, 69 | 150, 52, 58 |
+| report p99; basket p99 | 114, 135, 132; 30, 33, 30 | 50, 47, 73; 30, 25, 25 |
+| serving again after, in s | 1.0, 1.0, 0.9 | 0.9, 0.9, 0.9 |
+
+The dashboards' p99 is a fifth to a third lower, and their median is no lower. Reports and ad hoc
+queries take about half the time, or less.
+
+| wide, 60 s | old, in 128 processes | new, in 4 |
+| --- | --- | --- |
+| queries a second | 186, 169, 167 | 300, 305, 299 |
+| changes a second | 47,883, 44,564, 45,068 | 48,957, 48,121, 48,102 |
+| failed | 6,164, 7,637, 7,461 | 0, 0, 0 |
+| never sent | 3,166, 7,626, 6,992 | 0, 0, 0 |
+| dashboard p50 | 50, 212, 56 | 8.1, 8.0, 8.3 |
+| dashboard p99 | 10 s, 10 s, 10 s | 163, 170, 169 |
+| report p50; p99 | over 10 s | 50, 55, 55; 1,060, 1,568, 886 |
+| ad hoc p99 | over 10 s | 5,697, 9,293, 6,378 |
+| basket p50 | 241, 900, 730 | 71, 111, 164 |
+| basket p99, in s | 48, 60, 59 | 26, 31, 34 |
+| upload p99 | 566, 811, 990 | 417, 524, 527 |
+
+**The wide day now answers every query, and is still not held,** because baskets fall behind by half
+a minute. Most of them wait little, so those are probably the busiest stores' tills.
+
+| crowded, 30 s | old | new |
+| --- | --- | --- |
+| queries a second | 1,013, 1,088, 1,022 | 1,201, 1,162, 1,226 |
+| changes a second | 49,596, 49,669, 50,419 | 49,922, 49,470, 49,835 |
+| dashboard p50; p99 | 32, 25, 22; 1,269, 1,144, 863 | 59, 49, 59; 835, 1,072, 824 |
+| report p50; p99, in s | 19, 17, 18; 36, 33, 36 | 1.8, 3.6, 1.2; 34, 33, 35 |
+| basket p50; p99 | 29, 21, 20; 3,033, 337, 376 | 30, 30, 34; 2,114, 3,164, 5,128 |
+
+**The crowded day is partly worse.** It answers 7 to 20% more queries, but the dashboards' median
+has doubled. In two pairs of three the baskets' p99 rose from 0.4 s to several, which may be a queue
+that grows. The cause was not sought.
+
+| the night's batch, of 21 million rows | old | new |
+| --- | --- | --- |
+| million rows a second | 28.6, 29.9, 25.0 | 30.8, 27.6, 21.7 |
+| dashboard p99 in that run | 26, 25, 22 | 8.7, 22, 34 |
+| basket p99 | 663, 640, 750 | 610, 661, 885 |
+
+**The batch has not gained,** and was slower in two pairs. It lasts under a second, so these figures
+are noisy. Its rollback was not timed, and only the standard day ran with text. No day's first 30 s
+were reported apart.
+
 ## The distance from the goals
 
-| | goal | third series, unless marked |
+| | goal | sixth to eighth series |
 | --- | --- | --- |
-| standard day, dashboard p99, prepared; text | 10 ms | fourth: 15 to 17; 15 to 20 |
-| the same, in the worst 10 s of a worker's death and return | 20 ms | 19, in one run |
-| prepared, basket p99; report p99 | 25 ms; 200 | fourth: 28 to 51; 165 to 220 |
-| late day, dashboard p99 | 10 ms | fourth: not held |
-| deep day, dashboard p99 | 50 ms | not held |
-| wide day, dashboard p99 | twice that of 16 workers | not held |
-| crowded day | the feed held | held, with a worker's death; basket p99 3.5 s |
-| analysts' queries over the faster peer: mean; worst | 1.0; 4 | 2.44; 209 |
-| TPC-DS over the faster peer | 0.7 | 1.31, at scale 1 |
-| TPC-H at scale 10, over DuckDB 2.0 | 0.5 | 0.91, at scale 5 |
+| standard day, dashboard p99, prepared; text | 10 ms | 14 to 15; 12 to 15 |
+| the same, in the worst 10 s of a worker's death and return | 20 ms | met: 15 to 18 |
+| prepared, basket p99; report p99 | 25 ms; 200 | 25 to 30; met: 52 to 67 |
+| late day, dashboard p99 | 10 ms | not held: over 10 s |
+| deep day, dashboard p99 | 50 ms | not held: 225 to 435 |
+| wide day, dashboard p99 | twice that of 16 workers | not held: eleven times |
+| crowded day | the feed held | within about 1% of its rate, but basket p99 2 to 5 s |
+| analysts' queries over the faster peer: mean; worst | 1.0; 4 | 1.43 to 1.47; 10 to 13 |
+| TPC-DS over the faster peer | 0.7 | 1.21 to 1.26, at scale 1 |
+| TPC-H at scale 10, over DuckDB 2.0 | 0.5 | 0.78 to 0.89 |
