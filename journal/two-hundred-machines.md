@@ -420,19 +420,45 @@ the old one first and in a somewhat noisier minute. It does not show which chang
 
 A lost machine and the batch were not tried again.
 
-## What seven runs leave open
-
-1. **The whole day was held only in the fifth run,** whose machines were calm, and with 64 tills.
-   The finished program has not had such machines.
-2. **Four tills were never enough.** A basket that is sent whole took 23 ms on 32 fairly calm
-   machines, so it may be enough on 200. On noisy ones even a read by key takes 16 ms.
-3. **The dashboards' p99 was never 100 ms** in the standard layout. In the last three runs it was
-   mostly within twice that of the empty request, which was itself 109 to 364 ms.
-4. **Heavy queries wait for starved machines.** A stage of a shuffle is not hedged, and a slice
-   whose two machines are both starved has nowhere to go. The join with stock costs about 350 ns for
-   each sale line, where a plain loop takes 10 to 30.
-
 ## The eighth run at full size
 
 **The question.** The finished program has had only noisy machines. On a third set, is the day held
 with four tills if each transaction is sent whole, or else with 64?
+
+This was `0c143543` again, with the seeds 85 and 86. Fourteen of the workers' machines lost over a
+core, and the bench's 0.8. `up` took about 8 s, the `COPY` 4 s and the rest of the load 43 s. Each
+day had every query and the whole feed, and was measured for 60 s. No request failed, no answer was
+wrong, and the tables matched.
+
+| day | feed | tills | dashboard | the empty request | report | basket | held |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| standard | whole | 4 | 32; 239 | 29; 206 | 94; 463 | 56; 31,657 | no: 2,795 went unsent |
+| standard | in turn | 64 | 33; 216 | 30; 104 | 108; 447 | 65; 241 | yes |
+| with a machine lost | whole | 64 | 30; 238 | 26; 150 | 86; 555 | 36; 234 | yes |
+| standard | whole | 8 | 41; 284 | 42; 193 | 112; 551 | 50; 627 | yes |
+| each store on four workers | whole | 4 | 18; 92 | 36; 114 | 54; 334 | 27; 814 | just |
+
+In the fourth day the slowest basket's wait rose to 2.2 s and fell to 0.2, and was 1.1 s at the end.
+In the last it went between 0.1 and 1.6 s, and ended at its highest. So the busiest store had no
+time to spare, and a longer run might show it falling behind.
+
+**The lost machine** was cut off for 13 s, and lost its power meanwhile. Commits waited up to 2.3 s
+as it fell silent. From about 3 s later, for 8 s, dashboards waited up to 2.4 s and commits up to
+4.7. That is **over the promised 3 s,** and the dashboards' p99 in the worst 10 s was 949 ms, or 3.6
+times the healthy day's. We did not find the cause. The empty request, which left that machine out,
+took under 0.2 s throughout. The workers had counted 132 failovers by then, where one machine has 96
+copies.
+
+**The nightly batch** of 4.03 billion rows committed in 18.6 s, with no fault. Dashboards beside it
+took 35; 629.
+
+## What the runs leave open
+
+1. **The day was held on two of the last five sets of machines.** On the others, 8 to 40 machines
+   were starved, and heavy queries timed out. A stage of a shuffle is not hedged, and a slice whose
+   two machines are both starved has nowhere to go.
+2. **Four tills are not enough in the standard layout,** even if each basket is sent whole.
+3. **The dashboards' p99 was never 100 ms in that layout.** It was mostly within about twice that of
+   the empty request, which was itself 104 to 401 ms.
+4. **A lost machine** costs more than twice the healthy p99, and once cost commits over 3 s.
+5. **The join with stock** costs about 350 ns for each sale line, where a plain loop takes 10 to 30.
