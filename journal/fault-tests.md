@@ -475,3 +475,17 @@ answer.
 | `the_night_outlives_a_worker_in_each_cluster_and_two_crashes_of_everything` | `understudy.cleanup` gave only nulls | That table shows null for a worker that does not answer in time, and none had. | none |
 
 So those last two depend on the machine's speed. We did not reproduce either.
+
+## A salvage that was rightly refused
+
+On a quiet machine, `rows_come_back_if_the_rewriting_transaction_updated_or_inserted_others` failed
+because `salvage --yes` said that both slices had changed since they were assessed. It did so again
+in 1 of 144 runs, and at `8c5037bc` in 4 of 144.
+
+In three more failures we printed the assessments. Each time the council's recorded position had
+moved on by two entries, from the survivor's last epoch, between the description and the salvage. So
+more would have been lost than was agreed to, and the refusal is what the manual promises. The test
+was wrong to take the first description for final.
+
+These tests now confirm once more after that refusal of both slices, and only then. They demand that
+the second description names a larger loss. A refusal of just one slice would still fail them.

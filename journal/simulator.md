@@ -278,3 +278,8 @@ still share one line to the leader, and one record of the seats.
 
 **The two pinned seeds had stopped reaching their cases.** At `8c5037bc`, 41008841 and 65041000997
 each passed with its fix taken out. Scenarios that force the two cases have taken their places.
+
+## New seeds at `0c143543`
+
+3,570 seeds passed, and none failed. They began 91 and 92 million past the first seed of each
+regime. The 100,000 that were planned did not fit in the time.

@@ -76,9 +76,25 @@ impl Aged {
 
     /// Gives the status of a `salvage` that is confirmed, and all that it said.
     fn confirm(&self, options: &[&str]) -> (i32, String) {
-        let output = self.system.command("salvage").arg("--yes").args(options).output().unwrap();
-        let said = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
-        (output.status.code().unwrap(), said)
+        let run = || {
+            let mut command = self.system.command("salvage");
+            let output = command.arg("--yes").args(options).output().unwrap();
+            let said = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
+            (output.status.code().unwrap(), said)
+        };
+        let first = run();
+        if first.1.matches("has changed since it was assessed").count() != 2 {
+            return first;
+        }
+        // The council may hear late of the last entries. More is then lost than was agreed to, so
+        // the refusal is right, and the next description must show that.
+        let second = run();
+        let lost = |said: &str| -> u64 {
+            let counts = said.split("in about ").skip(1).map(|it| it.split(' ').next().unwrap());
+            counts.map(|it| it.parse::<u64>().unwrap()).sum()
+        };
+        assert!(lost(&second.1) > lost(&first.1), "{}{}", first.1, second.1);
+        second
     }
 
     /// Strands a cluster, and gives what its salvage said.
