@@ -476,6 +476,10 @@ answer.
 
 So those last two depend on the machine's speed. We did not reproduce either.
 
+In the test of rollups it was the wait after `CREATE` that failed. A review found the new test
+weaker: it no longer shows that `CREATE` alone gives every worker its groups. That is not so beside
+a slow worker, which costs a later query time and no answer. The manual now says so.
+
 ## A salvage that was rightly refused
 
 On a quiet machine, `rows_come_back_if_the_rewriting_transaction_updated_or_inserted_others` failed
@@ -488,4 +492,4 @@ more would have been lost than was agreed to, and the refusal is what the manual
 was wrong to take the first description for final.
 
 These tests now confirm once more after that refusal of both slices, and only then. They demand that
-the second description names a larger loss. A refusal of just one slice would still fail them.
+the second description names a larger loss for each. A refusal of just one would still fail them.

@@ -89,11 +89,13 @@ impl Aged {
         // The council may hear late of the last entries. More is then lost than was agreed to, so
         // the refusal is right, and the next description must show that.
         let second = run();
-        let lost = |said: &str| -> u64 {
+        let lost = |said: &str| -> [u64; 2] {
             let counts = said.split("in about ").skip(1).map(|it| it.split(' ').next().unwrap());
-            counts.map(|it| it.parse::<u64>().unwrap()).sum()
+            let counts = counts.map(|it| it.replace(',', "").parse().unwrap());
+            Vec::from_iter(counts).try_into().unwrap()
         };
-        assert!(lost(&second.1) > lost(&first.1), "{}{}", first.1, second.1);
+        let (before, after) = (lost(&first.1), lost(&second.1));
+        assert!(after[0] > before[0] && after[1] > before[1], "{}{}", first.1, second.1);
         second
     }
 
